@@ -1,0 +1,86 @@
+package com.valmere.escrow.protocol;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * Names an item's stock, an account's points or a gift card's balance by one {@code long}.
+ *
+ * <p>Read as unsigned, items lie below 2^32, accounts follow, and gift cards take the top quarter. Shards are
+ * numbered from 1.
+ */
+public final class Keys {
+    public static final int MAX_ACCOUNT_LENGTH = 19;
+
+    private static final long FIRST_ACCOUNT_KEY = 1L << 32;
+    private static final long GIFT_CARD_PREFIX = 0b11L << 62;
+
+    private Keys() {}
+
+    public static boolean isItem(long key) {
+        return key >>> 32 == 0;
+    }
+
+    public static boolean isGiftCard(long key) {
+        return (key & GIFT_CARD_PREFIX) == GIFT_CARD_PREFIX;
+    }
+
+    public static boolean isAccount(long key) {
+        return !isItem(key) && !isGiftCard(key);
+    }
+
+    /** Returns the key of the item that {@code shard} created as its number {@code itemIndex}, counted from 0. */
+    public static long ofItem(int itemIndex, int shard, int shardCount) {
+        return (long) itemIndex * shardCount + shard - 1;
+    }
+
+    public static int getItemIndex(long itemKey, int shardCount) {
+        return (int) (itemKey / shardCount);
+    }
+
+    public static boolean isValidAccount(String account) {
+        return !account.isEmpty() && account.length() <= MAX_ACCOUNT_LENGTH && Skus.isAllDigits(account);
+    }
+
+    /** Reads {@code account} in bijective base 10, which keeps "7" and "007" apart and still fits 64 bits. */
+    public static long ofAccount(String account) {
+        if (!isValidAccount(account)) {
+            throw new IllegalArgumentException("account must be 1 to 19 digits, got: " + account);
+        }
+        long value = 0;
+        for (int i = 0; i < account.length(); i++) {
+            value = value * 10 + (account.charAt(i) - '0' + 1);
+        }
+        return FIRST_ACCOUNT_KEY + value;
+    }
+
+    public static String formatAccount(long accountKey) {
+        StringBuilder digits = new StringBuilder();
+        for (long value = accountKey - FIRST_ACCOUNT_KEY; value != 0; value = Long.divideUnsigned(value - 1, 10)) {
+            digits.append(Long.remainderUnsigned(value - 1, 10));
+        }
+        return digits.reverse().toString();
+    }
+
+    /** Returns a one-way hash of {@code code}, so that neither a hub nor its archive can reveal a code. */
+    public static long ofGiftCard(String code) {
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(code.getBytes(StandardCharsets.UTF_8));
+            return GIFT_CARD_PREFIX | ByteBuffer.wrap(digest).getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK provides SHA-256", e);
+        }
+    }
+
+    public static int getShard(long key, int shardCount) {
+        return 1 + (int) ((isItem(key) ? key : HashCommon.murmurHash3(key) >>> 1) % shardCount);
+    }
+
+    /** Returns the shard that runs a store's external actions. Its nodes are the store's gateways and archives. */
+    public static int getHomeShard(int store, int shardCount) {
+        return 1 + (store - 1) % shardCount;
+    }
+}

@@ -1,0 +1,18 @@
+package com.valmere.escrow.protocol;
+
+/** Input limits that stores and hubs share. */
+public final class Limits {
+    public static final int MAX_LINE_COUNT = 1_000;
+
+    /** The largest quantity, points value or amount in one field. Sums of such values are far from 2^63. */
+    public static final long MAX_QUANTITY = 1_000_000_000_000L;
+
+    /** The largest stock or points value in an import row or an adjustment. */
+    public static final long MAX_BALANCE = 1_000_000_000_000_000L;
+
+    public static final int MAX_TILL_LENGTH = 64;
+    public static final int MAX_TEXT_LENGTH = 256;
+    public static final int MAX_STORE_COUNT = 65_535;
+
+    private Limits() {}
+}

@@ -1,0 +1,33 @@
+package com.valmere.escrow.protocol;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** The identity of a stock-keeping unit: its text, except that all spellings of one GTIN are equal. */
+public final class Skus {
+    public static final int MAX_LENGTH = 64;
+
+    private static final int GTIN_LENGTH = 14;
+
+    private Skus() {}
+
+    /** Pads an 8, 12 or 13 digit GTIN to 14 digits, and returns any other text unchanged. */
+    public static String canonicalize(String sku) {
+        int length = sku.length();
+        boolean isShortGtin = (length == 8 || length == 12 || length == 13) && isAllDigits(sku);
+        return isShortGtin ? "0".repeat(GTIN_LENGTH - length) + sku : sku;
+    }
+
+    /** Returns the shard that owns {@code sku}, from 1. The Java specification fixes {@link String#hashCode}. */
+    public static int getShard(String sku, int shardCount) {
+        return 1 + Math.floorMod(HashCommon.murmurHash3(canonicalize(sku).hashCode()), shardCount);
+    }
+
+    static boolean isAllDigits(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+                return false;
+            }
+        }
+        return true;
+    }
+}

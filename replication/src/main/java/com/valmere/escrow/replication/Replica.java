@@ -1,0 +1,46 @@
+package com.valmere.escrow.replication;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.runtime.NodeId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a three-node consensus group. Confined to the node's event loop, where its futures complete too.
+ *
+ * <p>A future fails with {@link com.valmere.escrow.runtime.UnavailableException} when the result is unknown.
+ */
+public interface Replica<R> {
+    /** The subdirectory of the data directory in which a state machine keeps its own files. */
+    String STATE_DIRECTORY = "state";
+
+    /** Starts a replica, so that a node does not depend on the consensus implementation. */
+    interface Factory {
+        /** Restores {@code stateMachine} from the disk before it returns. */
+        <R> Replica<R> startReplica(StateMachine<R> stateMachine);
+    }
+
+    /**
+     * Commits {@code command}, which is then fsynced on two nodes, and applies it. Only the leader accepts commands.
+     * They are batched, and applied in submission order. Each future completes before the next command is applied.
+     */
+    CompletableFuture<R> submit(ByteString command);
+
+    /** Completes, on any member, once its state machine reflects everything committed before the call. */
+    CompletableFuture<Void> awaitReadBarrier();
+
+    /** Returns whether this node leads, and has applied every command of earlier terms. Thread-safe. */
+    boolean isLeader();
+
+    @Nullable
+    NodeId getLeader();
+
+    /** Returns whether this node has caught up and may vote. Thread-safe. */
+    boolean isReady();
+
+    /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */
+    void addLeadershipListener(Runnable listener);
+
+    /** Hands leadership to a follower. Completes normally after a bounded time, whatever the result. */
+    CompletableFuture<Void> transferLeadership();
+}

@@ -1,0 +1,32 @@
+package com.valmere.escrow.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * The deterministic core that a {@link Replica} drives, on the node's event loop. An exception halts the node.
+ *
+ * <p>At start the replica calls {@link #restoreSnapshot} or {@link #reset}, then applies the commands that follow.
+ *
+ * @param <R> the result of a command, which goes to the caller of {@link Replica#submit}
+ */
+public interface StateMachine<R> {
+    /** Applies a committed command. Commands that were batched into one Raft entry share its {@code index}. */
+    R apply(long index, ByteString command);
+
+    /** Captures the current state in a few milliseconds at most. One snapshot is open at a time. */
+    Snapshot captureSnapshot();
+
+    /**
+     * Replaces the whole state. The snapshot's files are in {@link Replica#STATE_DIRECTORY}, each at least as long as
+     * the snapshot says; the state machine discards longer tails and other files. No {@link #apply} overlaps the call.
+     */
+    void restoreSnapshot(InputStream input) throws IOException;
+
+    /** Starts from the empty state, and discards any files in {@link Replica#STATE_DIRECTORY}. */
+    void reset() throws IOException;
+
+    /** Learns that the snapshot captured or restored last is durable, so files that it omits may be deleted. */
+    default void onSnapshotDurable() throws IOException {}
+}

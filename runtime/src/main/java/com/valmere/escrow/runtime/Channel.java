@@ -1,0 +1,67 @@
+package com.valmere.escrow.runtime;
+
+/** The protocols that share a connection. {@code id} is part of the frame format. */
+public enum Channel {
+    /** Raft messages and the rejoin gate, within a group. */
+    RAFT(1, Scope.GROUP, false),
+    /** Read barriers, within a group. */
+    READ_INDEX(2, Scope.GROUP, false),
+    /** Snapshot files, within a group. */
+    SNAPSHOT(3, Scope.GROUP, true),
+    /** Till requests, from a store's follower to its leader. */
+    FORWARD(4, Scope.GROUP, false),
+    /** Reports and replies, between a store and its gateway. */
+    SESSION(5, Scope.STORE_AND_HUB, false),
+    /** Balance reads, from a store to its gateway. */
+    BALANCE(6, Scope.STORE_AND_HUB, false),
+    /** Reports and replies, between a gateway and a shard leader. */
+    SHARD_SESSION(7, Scope.HUBS, false),
+    /** Ledger commands and queries, between hub nodes. */
+    LEDGER(8, Scope.HUBS, false),
+    /** Event log blocks, from a store to a hub and between hubs. */
+    ARCHIVE(9, Scope.ANY, true),
+    /** History reads, between hub nodes. */
+    HISTORY(10, Scope.HUBS, true),
+    /** The roaming allowance directory. */
+    DIRECTORY(11, Scope.ANY, true);
+
+    /** Who may talk on a channel. The network drops any other message. */
+    public enum Scope {
+        GROUP,
+        HUBS,
+        STORE_AND_HUB,
+        /** Any of the other scopes. Nodes of different stores never talk to each other. */
+        ANY
+    }
+
+    private final int id;
+    private final Scope scope;
+    private final boolean isBulk;
+
+    Channel(int id, Scope scope, boolean isBulk) {
+        this.id = id;
+        this.scope = scope;
+        this.isBulk = isBulk;
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    /** Returns whether this channel's messages yield to those of the other channels. */
+    public boolean isBulk() {
+        return isBulk;
+    }
+
+    public boolean isAllowedBetween(NodeId first, NodeId second) {
+        boolean isSameRole = first.role() == second.role();
+        boolean isSameGroup = isSameRole && first.group() == second.group();
+        boolean areHubs = isSameRole && first.role() == NodeId.Role.HUB;
+        return switch (scope) {
+            case GROUP -> isSameGroup;
+            case HUBS -> areHubs;
+            case STORE_AND_HUB -> !isSameRole;
+            case ANY -> isSameGroup || areHubs || !isSameRole;
+        };
+    }
+}

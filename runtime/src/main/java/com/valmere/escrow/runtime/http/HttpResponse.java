@@ -1,0 +1,21 @@
+package com.valmere.escrow.runtime.http;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** A complete response. */
+public record HttpResponse(int status, String contentType, byte[] body, Map<String, String> headers) {
+    public static final String JSON = "application/json";
+    public static final String PROBLEM_JSON = "application/problem+json";
+
+    /** Serializes {@code body} with {@link Json#MAPPER}. */
+    public static HttpResponse ofJson(int status, Object body) {
+        return new HttpResponse(status, JSON, Json.MAPPER.writeValueAsBytes(body), Map.of());
+    }
+
+    public HttpResponse withHeader(String name, String value) {
+        Map<String, String> allHeaders = new HashMap<>(headers);
+        allHeaders.put(name, value);
+        return new HttpResponse(status, contentType, body, allHeaders);
+    }
+}

@@ -1,0 +1,36 @@
+package com.valmere.escrow.runtime.http;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** An error that the client sees as an RFC 9457 problem document with a stable {@code code}. */
+public final class Problem extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final transient Map<String, Object> members = new LinkedHashMap<>();
+
+    public Problem(int status, String code, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+        members.put("type", "urn:valmere:escrow:" + code);
+        members.put("title", code.replace('_', ' '));
+        members.put("status", status);
+        members.put("code", code);
+        members.put("detail", detail);
+    }
+
+    /** Returns a 400 problem. {@code reason} continues a sentence that starts with the field's name. */
+    public static Problem ofInvalidField(String field, String reason) {
+        return new Problem(400, "invalid_field", field + " " + reason).addMember("field", field);
+    }
+
+    public Problem addMember(String name, Object value) {
+        members.put(name, value);
+        return this;
+    }
+
+    public HttpResponse toResponse() {
+        return new HttpResponse(status, HttpResponse.PROBLEM_JSON, Json.MAPPER.writeValueAsBytes(members), Map.of());
+    }
+}

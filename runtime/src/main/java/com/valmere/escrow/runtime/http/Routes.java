@@ -1,0 +1,27 @@
+package com.valmere.escrow.runtime.http;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The HTTP endpoints of a node. */
+public interface Routes {
+    /** The token that an endpoint needs. */
+    enum Access {
+        PUBLIC,
+        /** The till token of this node's store. */
+        TILL,
+        /** The hub's read-only token or its admin token. */
+        READ,
+        ADMIN
+    }
+
+    /**
+     * Runs on the node's event loop. A {@link Problem}, thrown or as the future's failure, becomes a problem document;
+     * an {@link com.valmere.escrow.runtime.UnavailableException} becomes 503 {@code no_quorum}.
+     */
+    interface Handler {
+        CompletableFuture<HttpResponse> handleRequest(HttpRequest request);
+    }
+
+    /** Adds an endpoint. A segment of {@code pathTemplate} in braces is a parameter: {@code /v1/items/{sku}}. */
+    void add(String method, String pathTemplate, Access access, Handler handler);
+}

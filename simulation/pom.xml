@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.valmere.escrow</groupId>
+    <artifactId>escrow-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>escrow-simulation</artifactId>
+  <description>The seeded whole-chain simulation and its independent model.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-hub</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

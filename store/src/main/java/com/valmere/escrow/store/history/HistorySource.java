@@ -1,0 +1,17 @@
+package com.valmere.escrow.store.history;
+
+import com.valmere.escrow.protocol.RecordedOperation;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** The part of a store's event log that the archive uploader reads. Positions start at 1. */
+public interface HistorySource {
+    /** Returns the position of the last committed event. Called on the event loop. */
+    long getLastPosition();
+
+    /**
+     * Passes the accepted operations in {@code (afterPosition, lastPosition]} to {@code consumer}, in order. Positions
+     * of other events are skipped. May run on a background thread.
+     */
+    void readOperations(long afterPosition, long lastPosition, Consumer<RecordedOperation> consumer) throws IOException;
+}

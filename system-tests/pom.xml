@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.valmere.escrow</groupId>
+    <artifactId>escrow-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>escrow-system-tests</artifactId>
+  <description>Tests on real processes: promises, faults and the history checker.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
