@@ -1,0 +1,48 @@
+package com.valmere.escrow.protocol;
+
+/** The kinds of {@link Operation}, with their names and paths in the store API. */
+public enum OperationType {
+    SALE("sale", "/v1/sales", 201),
+    VOID("void", "/v1/voids", 201),
+    RETURN("return", "/v1/returns", 201),
+    DELIVERY("delivery", "/v1/deliveries", 201),
+    WRITE_OFF("write_off", "/v1/write-offs", 201),
+    ACCOUNT_SIGNUP("account_signup", "/v1/accounts", 201),
+    GIFT_CARD_ISSUE("gift_card_issue", "/v1/gift-cards", 201),
+    SUPPLIER_CHARGE("supplier_charge", "/v1/supplier-charges", 202);
+
+    private final String apiName;
+    private final String path;
+    private final int successStatus;
+
+    OperationType(String apiName, String path, int successStatus) {
+        this.apiName = apiName;
+        this.path = path;
+        this.successStatus = successStatus;
+    }
+
+    public static OperationType of(Operation operation) {
+        return switch (operation) {
+            case Operation.Sale _ -> SALE;
+            case Operation.VoidSale _ -> VOID;
+            case Operation.Return _ -> RETURN;
+            case Operation.Delivery _ -> DELIVERY;
+            case Operation.WriteOff _ -> WRITE_OFF;
+            case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
+            case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
+            case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;
+        };
+    }
+
+    public String getApiName() {
+        return apiName;
+    }
+
+    public String getPath() {
+        return path;
+    }
+
+    public int getSuccessStatus() {
+        return successStatus;
+    }
+}

@@ -1,0 +1,143 @@
+package com.valmere.escrow.protocol.json;
+
+import static java.util.Objects.requireNonNull;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the request bodies of the store API. Every method throws {@link InvalidRequestException} for a body that is
+ * not exactly what the API describes. Holds no state, so it is as thread-safe as its catalog.
+ */
+public final class OperationParser {
+    private static final int CODE_SUFFIX_LENGTH = 4;
+
+    private static final Schema SALE = createWriteSchema(
+            Field.LINES.bit, Field.toSet(Field.ACCOUNT, Field.EARN_POINTS, Field.REDEEM_POINTS, Field.GIFT_CARD));
+    private static final Schema VOID = createWriteSchema(Field.ORIGINAL.bit, 0);
+    private static final Schema RETURN = createWriteSchema(
+            Field.LINES.bit, Field.toSet(Field.ACCOUNT, Field.REVERSE_POINTS, Field.RESTOCK, Field.ORIGINAL));
+    private static final Schema DELIVERY = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
+    private static final Schema WRITE_OFF = createWriteSchema(Field.LINES.bit, 0);
+    private static final Schema ACCOUNT_SIGNUP = createWriteSchema(Field.ACCOUNT.bit, 0);
+    private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, 0);
+    private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
+    private static final Schema PREFETCH =
+            new Schema(0, Field.toSet(Field.LINES, Field.ACCOUNT, Field.TILL, Field.SEQUENCE));
+    private static final Schema GIFT_CARD_LOOKUP = new Schema(Field.CODE.bit, 0);
+
+    private final ToLongFunction<String> catalog;
+
+    /** @param catalog maps a canonical sku to its item key, or to a negative number if there is no such item */
+    public OperationParser(ToLongFunction<String> catalog) {
+        this.catalog = catalog;
+    }
+
+    /** @param newGiftCardCode the code of the card that a gift-card issue creates; null for any other type */
+    public ParsedRequest parseRequest(OperationType type, byte[] body, @Nullable String newGiftCardCode) {
+        RequestFields fields = RequestFields.parse(body, getSchema(type), catalog);
+        Operation operation = switch (type) {
+            case SALE -> createSale(fields);
+            case VOID -> createVoid(fields);
+            case RETURN -> createReturn(fields);
+            case DELIVERY -> new Operation.Delivery(requireLines(fields), fields.isFound);
+            case WRITE_OFF -> new Operation.WriteOff(requireLines(fields));
+            case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
+            case GIFT_CARD_ISSUE ->
+                new Operation.GiftCardIssue(
+                        createGiftCard(requireNonNull(newGiftCardCode, "newGiftCardCode"), fields.amount));
+            case SUPPLIER_CHARGE -> new Operation.SupplierCharge(fields.supplier, fields.amount);
+        };
+        Fingerprint fingerprint = new Fingerprint().addText(type.getApiName());
+        fields.addTo(fingerprint);
+        TillRequest request = new TillRequest(fields.getIdentity(), operation, fields.reference, fields.businessDate);
+        return new ParsedRequest(request, fingerprint.getValue(), fields.unknownSkus);
+    }
+
+    public Prefetch parsePrefetch(byte[] body) {
+        RequestFields fields = RequestFields.parse(body, PREFETCH, catalog);
+        if (fields.lineCount == 0 && fields.accountKey == Operation.NO_ACCOUNT) {
+            throw InvalidRequestException.ofField("lines", "or account is required");
+        }
+        return new Prefetch(fields.lines, fields.accountKey);
+    }
+
+    /** Returns the key of the gift card whose code the body holds. */
+    public long parseGiftCardLookup(byte[] body) {
+        return Keys.ofGiftCard(requireNonNull(RequestFields.parse(body, GIFT_CARD_LOOKUP, catalog).code));
+    }
+
+    private static Schema createWriteSchema(int requiredFields, int optionalFields) {
+        return new Schema(
+                requiredFields | Field.toSet(Field.TILL, Field.SEQUENCE),
+                optionalFields | Field.toSet(Field.REFERENCE, Field.BUSINESS_DATE));
+    }
+
+    private static Schema getSchema(OperationType type) {
+        return switch (type) {
+            case SALE -> SALE;
+            case VOID -> VOID;
+            case RETURN -> RETURN;
+            case DELIVERY -> DELIVERY;
+            case WRITE_OFF -> WRITE_OFF;
+            case ACCOUNT_SIGNUP -> ACCOUNT_SIGNUP;
+            case GIFT_CARD_ISSUE -> GIFT_CARD_ISSUE;
+            case SUPPLIER_CHARGE -> SUPPLIER_CHARGE;
+        };
+    }
+
+    private static Operation createSale(RequestFields fields) {
+        requireAccountFor(Field.EARN_POINTS, fields.earnPoints, fields);
+        requireAccountFor(Field.REDEEM_POINTS, fields.redeemPoints, fields);
+        Operation.GiftCardAmount giftCard = fields.code == null ? null : createGiftCard(fields.code, fields.amount);
+        boolean movesValue = fields.earnPoints > 0 || fields.redeemPoints > 0 || giftCard != null;
+        List<Line> lines = movesValue ? fields.lines : requireLines(fields);
+        return new Operation.Sale(lines, fields.accountKey, fields.earnPoints, fields.redeemPoints, giftCard);
+    }
+
+    private static Operation createVoid(RequestFields fields) {
+        Identity original = requireNonNull(fields.original).getIdentity();
+        if (original.equals(fields.getIdentity())) {
+            throw InvalidRequestException.ofField("original", "must differ from the void's own till and sequence");
+        }
+        return new Operation.VoidSale(original);
+    }
+
+    private static Operation createReturn(RequestFields fields) {
+        requireAccountFor(Field.REVERSE_POINTS, fields.reversePoints, fields);
+        RequestFields original = fields.original;
+        return new Operation.Return(
+                fields.reversePoints > 0 ? fields.lines : requireLines(fields),
+                fields.accountKey,
+                fields.reversePoints,
+                fields.restock,
+                original == null ? null : new Operation.OriginalSale(original.store, original.getIdentity()));
+    }
+
+    private static Operation.GiftCardAmount createGiftCard(String code, long amount) {
+        int suffixLength = Math.min(CODE_SUFFIX_LENGTH, code.codePointCount(0, code.length()));
+        String suffix = code.substring(code.offsetByCodePoints(code.length(), -suffixLength));
+        return new Operation.GiftCardAmount(Keys.ofGiftCard(code), suffix, amount);
+    }
+
+    private static List<Line> requireLines(RequestFields fields) {
+        if (fields.lineCount == 0) {
+            throw InvalidRequestException.ofField("lines", "must have at least one element");
+        }
+        return fields.lines;
+    }
+
+    private static void requireAccountFor(Field pointsField, long points, RequestFields fields) {
+        if (points > 0 && fields.accountKey == Operation.NO_ACCOUNT) {
+            throw InvalidRequestException.ofField("account", "is required with " + pointsField.jsonName);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package com.valmere.escrow.protocol.json;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/**
+ * Writes operations as the API shows them. The {@code Fields} methods write members into an object that the caller has
+ * started, so that the caller can add its own. Holds no state, so it is as thread-safe as its functions.
+ */
+public final class OperationWriter {
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    private final LongFunction<String> skuOfKey;
+    private final Function<Operation.GiftCardAmount, String> codeOfGiftCard;
+
+    /** Creates a writer for history, which masks gift-card codes. */
+    public OperationWriter(LongFunction<String> skuOfKey) {
+        this(skuOfKey, giftCard -> "****" + giftCard.codeSuffix());
+    }
+
+    public OperationWriter(LongFunction<String> skuOfKey, Function<Operation.GiftCardAmount, String> codeOfGiftCard) {
+        this.skuOfKey = skuOfKey;
+        this.codeOfGiftCard = codeOfGiftCard;
+    }
+
+    /** Returns, as UTF-8, the JSON object whose members {@code fieldWriter} writes. */
+    public static byte[] encodeObject(Consumer<JsonGenerator> fieldWriter) {
+        ByteArrayBuilder output = new ByteArrayBuilder();
+        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+            json.writeStartObject();
+            fieldWriter.accept(json);
+            json.writeEndObject();
+        }
+        return output.toByteArray();
+    }
+
+    /** Writes the members that every success body has. */
+    public static void writeSuccessFields(
+            JsonGenerator json,
+            int store,
+            Identity identity,
+            OperationType type,
+            long position,
+            long recordedAtMs,
+            Mode mode) {
+        json.writeNumberProperty("store", store);
+        writeIdentityFields(json, identity);
+        json.writeStringProperty("type", type.getApiName());
+        json.writeNumberProperty("position", position);
+        json.writeStringProperty(
+                "recorded_at", Instant.ofEpochMilli(recordedAtMs).toString());
+        json.writeStringProperty("mode", mode.getApiName());
+    }
+
+    /** Writes one entry of a store's history: the members of its success body and of its request. */
+    public void writeRecordedFields(JsonGenerator json, int store, RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        OperationType type = OperationType.of(request.operation());
+        writeSuccessFields(
+                json, store, request.identity(), type, recorded.position(), recorded.recordedAtMs(), recorded.mode());
+        writeContentFields(json, request);
+        if (request.operation() instanceof Operation.GiftCardIssue issue) {
+            json.writeStringProperty("code", codeOfGiftCard.apply(issue.giftCard()));
+        }
+        if (recorded.voidedSale() != null) {
+            json.writeObjectPropertyStart("voided_sale");
+            writeSaleFields(json, recorded.voidedSale());
+            json.writeEndObject();
+        }
+    }
+
+    /** Returns the body that a till sends for {@code request}. */
+    public byte[] encodeRequest(TillRequest request) {
+        return encodeObject(json -> {
+            writeIdentityFields(json, request.identity());
+            writeContentFields(json, request);
+        });
+    }
+
+    private void writeContentFields(JsonGenerator json, TillRequest request) {
+        if (request.reference() != null) {
+            json.writeStringProperty("reference", request.reference());
+        }
+        if (request.businessDate() != null) {
+            json.writeStringProperty("business_date", request.businessDate());
+        }
+        switch (request.operation()) {
+            case Operation.Sale sale -> writeSaleFields(json, sale);
+            case Operation.VoidSale voidSale -> {
+                json.writeObjectPropertyStart("original");
+                writeIdentityFields(json, voidSale.original());
+                json.writeEndObject();
+            }
+            case Operation.Return saleReturn -> writeReturnFields(json, saleReturn);
+            case Operation.Delivery delivery -> {
+                writeLines(json, delivery.lines());
+                json.writeStringProperty("reason", delivery.isFound() ? "found" : "delivery");
+            }
+            case Operation.WriteOff writeOff -> writeLines(json, writeOff.lines());
+            case Operation.AccountSignup signup -> writeAccount(json, signup.accountKey());
+            case Operation.GiftCardIssue issue ->
+                json.writeNumberProperty("amount", issue.giftCard().amount());
+            case Operation.SupplierCharge charge -> {
+                json.writeStringProperty("supplier", charge.supplier());
+                json.writeNumberProperty("amount", charge.amount());
+            }
+        }
+    }
+
+    private void writeSaleFields(JsonGenerator json, Operation.Sale sale) {
+        writeLines(json, sale.lines());
+        writeAccount(json, sale.accountKey());
+        writePoints(json, "earn_points", sale.earnPoints());
+        writePoints(json, "redeem_points", sale.redeemPoints());
+        if (sale.giftCard() != null) {
+            json.writeObjectPropertyStart("gift_card");
+            json.writeStringProperty("code", codeOfGiftCard.apply(sale.giftCard()));
+            json.writeNumberProperty("amount", sale.giftCard().amount());
+            json.writeEndObject();
+        }
+    }
+
+    private void writeReturnFields(JsonGenerator json, Operation.Return saleReturn) {
+        writeLines(json, saleReturn.lines());
+        writeAccount(json, saleReturn.accountKey());
+        writePoints(json, "reverse_points", saleReturn.reversePoints());
+        json.writeBooleanProperty("restock", saleReturn.restock());
+        if (saleReturn.original() != null) {
+            json.writeObjectPropertyStart("original");
+            json.writeNumberProperty("store", saleReturn.original().store());
+            writeIdentityFields(json, saleReturn.original().identity());
+            json.writeEndObject();
+        }
+    }
+
+    private void writeLines(JsonGenerator json, List<Line> lines) {
+        json.writeArrayPropertyStart("lines");
+        for (Line line : lines) {
+            json.writeStartObject();
+            json.writeStringProperty("sku", skuOfKey.apply(line.itemKey()));
+            json.writeNumberProperty("quantity", line.quantity());
+            if (line.unitPrice() != Line.NO_PRICE) {
+                json.writeNumberProperty("unit_price", line.unitPrice());
+            }
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeIdentityFields(JsonGenerator json, Identity identity) {
+        json.writeStringProperty("till", identity.till());
+        json.writeNumberProperty("sequence", identity.sequence());
+    }
+
+    private static void writeAccount(JsonGenerator json, long accountKey) {
+        if (accountKey != Operation.NO_ACCOUNT) {
+            json.writeStringProperty("account", Keys.formatAccount(accountKey));
+        }
+    }
+
+    private static void writePoints(JsonGenerator json, String name, long points) {
+        if (points != 0) {
+            json.writeNumberProperty(name, points);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package com.valmere.escrow.protocol.json;
+
+import com.valmere.escrow.protocol.TillRequest;
+import java.util.List;
+
+/**
+ * A valid write request.
+ *
+ * @param fingerprint a hash of the request's content. Whitespace, field order, the spelling of a GTIN, explicit default
+ *     values, the catalog and the code of a newly issued gift card do not change it.
+ * @param unknownSkus the distinct skus that the catalog does not have, as the till wrote them. The request omits their
+ *     lines, so it must be refused unless this list is empty.
+ */
+public record ParsedRequest(TillRequest request, long fingerprint, List<String> unknownSkus) {}
