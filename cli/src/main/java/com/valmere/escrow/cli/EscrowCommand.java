@@ -1,0 +1,39 @@
+package com.valmere.escrow.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line. Exit codes: 0 for success, 1 for a failure, 2 for a usage error. */
+@Command(
+        name = "escrow",
+        description = "Stock and loyalty for a retail chain whose stores keep selling through network partitions.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = EscrowCommand.VersionProvider.class,
+        usageHelpAutoWidth = true,
+        sortOptions = false,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class EscrowCommand {
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Returns a parser with every subcommand. Tests run it in their own process. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new EscrowCommand())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+                .setExecutionExceptionHandler((failure, command, _) -> ErrorReporter.reportFailure(failure, command));
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"escrow " + EscrowCommand.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package com.valmere.escrow.cluster;
+
+/** A failure that an operator can correct. The message states the cause and the remedy, and is printed as it is. */
+public class CommandException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public CommandException(String message) {
+        super(message);
+    }
+
+    public CommandException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}
