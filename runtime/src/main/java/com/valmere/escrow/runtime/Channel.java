@@ -14,8 +14,14 @@ public enum Channel {
     SESSION(5, Scope.STORE_AND_HUB, false),
     /** Balance reads, from a store to its gateway. */
     BALANCE(6, Scope.STORE_AND_HUB, false),
-    /** Reports and replies, between a gateway and a shard leader. */
-    SHARD_SESSION(7, Scope.HUBS, false),
+    /** Reports, from a gateway to a shard leader. */
+    SHARD_REPORT(7, Scope.HUBS, false),
+    /** Reports with many keys, from a gateway to a shard leader. */
+    SHARD_BULK_REPORT(20, Scope.HUBS, true),
+    /** Replies, from a shard leader to a gateway. */
+    SHARD_REPLY(21, Scope.HUBS, false),
+    /** A shard leader's announcement of itself to every hub node. */
+    SHARD_LEADER(22, Scope.HUBS, false),
     /** Ledger commands and queries, between hub nodes. */
     LEDGER(8, Scope.HUBS, false),
     /** Event log blocks, from a store to a hub and between hubs. */

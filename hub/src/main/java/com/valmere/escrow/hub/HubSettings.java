@@ -1,0 +1,18 @@
+package com.valmere.escrow.hub;
+
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a hub node. It must be equal on all hub nodes.
+ *
+ * @param initialStoreCount stores 1 to this number are open in a new ledger
+ * @param supplier receives supplier charges; without one, they stay pending
+ * @param compensationWebhook receives a notice of each compensation; without one, no notices are created
+ */
+public record HubSettings(
+        int initialStoreCount,
+        @Nullable Receiver supplier,
+        @Nullable Receiver compensationWebhook,
+        HttpSender httpSender) {}
