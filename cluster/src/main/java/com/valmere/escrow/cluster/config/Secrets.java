@@ -1,0 +1,85 @@
+package com.valmere.escrow.cluster.config;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.security.CertificateAuthority;
+import com.valmere.escrow.transport.security.CertificateSubject;
+import com.valmere.escrow.transport.security.CertifiedKey;
+import com.valmere.escrow.transport.security.NodeCredentials;
+import com.valmere.escrow.transport.security.TokenHash;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The content of a deployment's {@code secrets.json}, which stays with the operator. Its collections are mutable.
+ *
+ * @param authorities every trusted authority; the first one issues certificates
+ * @param tokens the valid tokens by {@link TokenName}, newest first
+ * @param generations the current certificate generation of each node that was ever revoked
+ */
+public record Secrets(
+        List<CertifiedKey> authorities, Map<String, List<String>> tokens, Map<NodeId, Integer> generations) {
+    private static final int TOKEN_SIZE_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    static Secrets generate() {
+        return new Secrets(
+                new ArrayList<>(List.of(CertificateAuthority.generateAuthorityKey())),
+                new TreeMap<>(),
+                new HashMap<>());
+    }
+
+    /** Returns the newest token of {@code name}. */
+    public String getToken(TokenName name) {
+        return getValidTokens(name).getFirst();
+    }
+
+    List<String> getValidTokens(TokenName name) {
+        List<String> validTokens = tokens.get(name.toString());
+        if (validTokens == null) {
+            throw new IllegalArgumentException("the deployment has no token " + name);
+        }
+        return validTokens;
+    }
+
+    /** Generates the tokens that {@code node} accepts, where they do not exist yet. */
+    void generateMissingTokens(NodeId node) {
+        for (TokenName name : TokenName.listAcceptedBy(node)) {
+            tokens.computeIfAbsent(name.toString(), _ -> new ArrayList<>(List.of(generateToken(name))));
+        }
+    }
+
+    static String generateToken(TokenName name) {
+        byte[] randomBytes = new byte[TOKEN_SIZE_BYTES];
+        RANDOM.nextBytes(randomBytes);
+        return name + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes);
+    }
+
+    /** Returns credentials with a new private key. Thread-safe while the collections do not change. */
+    NodeCredentials issueCredentials(NodePlacement node) {
+        CertificateSubject subject = new CertificateSubject(node.id(), generations.getOrDefault(node.id(), 0));
+        Map<NodeId, Integer> minGenerations = new HashMap<>(generations);
+        minGenerations.keySet().removeIf(peer -> !canCommunicate(node.id(), peer));
+        return new NodeCredentials(
+                new CertificateAuthority(authorities.getFirst()).issueNodeKey(subject, node.advertisedHost()),
+                authorities.stream().map(CertifiedKey::certificate).toList(),
+                minGenerations,
+                TokenName.listAcceptedBy(node.id()).stream()
+                        .flatMap(name ->
+                                getValidTokens(name).stream().map(token -> TokenHash.ofToken(name.role(), token)))
+                        .toList());
+    }
+
+    static boolean canCommunicate(NodeId first, NodeId second) {
+        return first.role() == NodeId.Role.HUB || second.role() == NodeId.Role.HUB || first.group() == second.group();
+    }
+
+    @Override
+    public String toString() {
+        return "Secrets[redacted]";
+    }
+}
