@@ -1,0 +1,150 @@
+package com.valmere.escrow.runtime.http;
+
+import com.valmere.escrow.runtime.UnavailableException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Matches requests to endpoints, and turns failures into problem documents. {@link #match} is thread-safe. */
+public final class Router implements Routes {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
+
+    private record Route(String method, String pathTemplate, List<String> segments, Access access, Handler handler) {
+        boolean matches(String[] pathSegments) {
+            if (pathSegments.length != segments.size()) {
+                return false;
+            }
+            for (int i = 0; i < pathSegments.length; i++) {
+                String segment = segments.get(i);
+                if (segment.startsWith("{") ? pathSegments[i].isEmpty() : !segment.equals(pathSegments[i])) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    @Override
+    public void add(String method, String pathTemplate, Access access, Handler handler) {
+        routes.add(new Route(method, pathTemplate, List.of(pathTemplate.split("/", -1)), access, handler));
+    }
+
+    /**
+     * Finds the first endpoint, in order of registration, that serves a request.
+     *
+     * @param target the percent-encoded path, with its query string if any
+     * @throws Problem with status 404 or 405 if there is none
+     */
+    public Match match(String method, String target) {
+        int queryStart = target.indexOf('?');
+        String path = queryStart < 0 ? target : target.substring(0, queryStart);
+        String[] pathSegments = path.split("/", -1);
+        List<String> allowedMethods = new ArrayList<>();
+        for (Route route : routes) {
+            if (route.matches(pathSegments)) {
+                if (route.method().equals(method)) {
+                    return new Match(route, pathSegments, queryStart < 0 ? "" : target.substring(queryStart + 1));
+                }
+                allowedMethods.add(route.method());
+            }
+        }
+        throw allowedMethods.isEmpty()
+                ? new Problem(404, "not_found", "this node has no endpoint " + path)
+                : new Problem(405, "method_not_allowed", path + " accepts " + String.join(", ", allowedMethods));
+    }
+
+    /** A request whose endpoint is known. */
+    public static final class Match {
+        private final Route route;
+        private final String[] pathSegments;
+        private final String query;
+
+        private Match(Route route, String[] pathSegments, String query) {
+            this.route = route;
+            this.pathSegments = pathSegments;
+            this.query = query;
+        }
+
+        public Access getAccess() {
+            return route.access();
+        }
+
+        public String getPathTemplate() {
+            return route.pathTemplate();
+        }
+
+        /** Runs the handler. Call it on the node's event loop. The future never fails. */
+        public CompletableFuture<HttpResponse> invoke(Function<String, @Nullable String> headerLookup, byte[] body) {
+            try {
+                return route.handler()
+                        .handleRequest(new Request(this, headerLookup, body))
+                        .exceptionally(this::describeFailure);
+            } catch (RuntimeException e) {
+                return CompletableFuture.completedFuture(describeFailure(e));
+            }
+        }
+
+        private HttpResponse describeFailure(Throwable failure) {
+            return switch (failure) {
+                case CompletionException wrapper when wrapper.getCause() != null -> describeFailure(wrapper.getCause());
+                case Problem problem -> problem.toResponse();
+                case UnavailableException e ->
+                    new Problem(503, "no_quorum", String.valueOf(e.getMessage())).toResponse();
+                default -> {
+                    LOGGER.error("{} {} failed", route.method(), route.pathTemplate(), failure);
+                    yield new Problem(500, "internal_error", "the request failed; the node's log has the cause")
+                            .toResponse();
+                }
+            };
+        }
+    }
+
+    private record Request(Match match, Function<String, @Nullable String> headerLookup, byte[] body)
+            implements HttpRequest {
+        @Override
+        public String getPathParameter(String name) {
+            int index = match.route.segments().indexOf("{" + name + "}");
+            // A plus sign stands for a space only in a query string.
+            return decode(name, match.pathSegments[index].replace("+", "%2B"));
+        }
+
+        @Override
+        public @Nullable String getQueryParameter(String name) {
+            String prefix = name + "=";
+            for (String pair : match.query.split("&", -1)) {
+                if (pair.startsWith(prefix)) {
+                    return decode(name, pair.substring(prefix.length()));
+                }
+            }
+            return null;
+        }
+
+        @Override
+        public @Nullable String getHeader(String name) {
+            return headerLookup.apply(name);
+        }
+
+        @Override
+        public byte[] getBody() {
+            return body;
+        }
+
+        private static String decode(String name, String value) {
+            try {
+                return URLDecoder.decode(value, StandardCharsets.UTF_8);
+            } catch (IllegalArgumentException e) {
+                throw Problem.ofInvalidField(name, "has a malformed percent escape");
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package com.valmere.escrow.simulator;
+
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Routes;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One node's machine: a disk and a wall clock that outlive its processes, and at most one running process. */
+public final class SimulatedHost {
+    private final Simulator simulator;
+    private final NodeId id;
+    private final SplittableRandom random;
+    private SimulatedDisk disk;
+    private @Nullable SimulatedProcess process;
+    private long wallClockOffsetMs;
+    private long maxBackgroundDelayUs = 2_000;
+
+    SimulatedHost(Simulator simulator, NodeId id, SplittableRandom random) {
+        this.simulator = simulator;
+        this.id = id;
+        this.random = random;
+        this.disk = new SimulatedDisk(random.nextLong());
+    }
+
+    public NodeId getId() {
+        return id;
+    }
+
+    /** Starts an empty process, and returns the context in which the caller creates the node. */
+    public NodeContext start() {
+        if (process != null) {
+            throw new IllegalStateException(id + " is already running");
+        }
+        disk.restorePower();
+        process = new SimulatedProcess(simulator, this, random.split());
+        return new NodeContext(
+                id,
+                simulator.getShardCount(),
+                simulator.getTimeouts(),
+                process.getLoop(),
+                process,
+                disk,
+                random.split(),
+                new NoOpMetrics());
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Kills the process, as SIGKILL does: unsynced writes survive, and peers see their connections close. */
+    public void crash() {
+        if (process != null) {
+            process.closeConnections();
+            stopProcess();
+        }
+    }
+
+    /** Kills the process without a sign to its peers, and drops or tears unsynced writes. */
+    public void losePower() {
+        stopProcess();
+        disk.losePower();
+    }
+
+    /** Loses power just before the disk's {@code operationCount}-th change from now, so in the middle of a task. */
+    public void losePowerAtDiskOperation(int operationCount) {
+        disk.schedulePowerLoss(operationCount, this::stopProcess);
+    }
+
+    /** Freezes the process, as SIGSTOP does. Its clocks advance, and its tasks and messages wait. */
+    public void pause() {
+        if (process != null) {
+            process.getLoop().pause();
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.getLoop().resume();
+        }
+    }
+
+    public void shiftWallClock(long offsetMs) {
+        wallClockOffsetMs += offsetMs;
+    }
+
+    /** Sets the longest duration of a background task, and so of an fsync. The default is 2 ms. */
+    public void setMaxBackgroundDelayMs(long delayMs) {
+        maxBackgroundDelayUs = delayMs * Simulator.MICROS_PER_MILLI;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Installs {@code newDisk}, such as an earlier {@link SimulatedDisk#copy}, while no process runs. */
+    public void replaceDisk(SimulatedDisk newDisk) {
+        if (process != null) {
+            throw new IllegalStateException(id + " is running");
+        }
+        disk = newDisk;
+    }
+
+    public void wipeDisk() {
+        replaceDisk(new SimulatedDisk(random.nextLong()));
+    }
+
+    /** Returns the running process's endpoints, for {@code Node.registerRoutes}. */
+    public Routes getRoutes() {
+        if (process == null) {
+            throw new IllegalStateException(id + " is not running");
+        }
+        return process.getHttpServer().getRoutes();
+    }
+
+    /**
+     * Sends an HTTP request to the node. Tokens are not checked. The future fails with {@link
+     * java.net.ConnectException} if no process runs or the process ends before it answers. There is no timeout.
+     */
+    public CompletableFuture<HttpResponse> sendRequest(
+            String method, String target, Map<String, String> headers, byte[] body) {
+        return process == null
+                ? CompletableFuture.failedFuture(SimulatedHttpServer.createConnectionFailure(id))
+                : process.getHttpServer().handleRequest(method, target, headers, body);
+    }
+
+    public CompletableFuture<HttpResponse> sendGet(String target) {
+        return sendRequest("GET", target, Map.of(), new byte[0]);
+    }
+
+    public CompletableFuture<HttpResponse> sendPost(String target, String body) {
+        return sendRequest("POST", target, Map.of(), body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Nullable
+    SimulatedProcess findProcess() {
+        return process;
+    }
+
+    long getWallTimeMs() {
+        return Simulator.START_WALL_TIME_MS + simulator.getTimeMs() + wallClockOffsetMs;
+    }
+
+    long getMaxBackgroundDelayUs() {
+        return maxBackgroundDelayUs;
+    }
+
+    private void stopProcess() {
+        if (process != null) {
+            process.stop();
+            process = null;
+        }
+    }
+}
