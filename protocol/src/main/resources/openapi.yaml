@@ -1,0 +1,903 @@
+openapi: 3.1.0
+info:
+  title: Valmere Escrow
+  version: 0.1.0
+  description: |
+    The store API is served by each of a store's three nodes, the hub API by every node of every hub. The
+    tags say which. Request bodies are strict: an unknown or repeated field, a wrong type or a fraction is
+    refused with 400 and changes nothing. In a store request, null stands for an absent field.
+  license:
+    name: Apache-2.0
+    identifier: Apache-2.0
+tags:
+  - name: store
+    description: |
+      For tills. Every write is identified by `till` and `sequence`. For 7 days a repeated request gets the
+      first outcome again, from any node. After 429, 5xx or a timeout, send the same request again.
+  - name: hub
+    description: |
+      The chain-wide ledger. A read reflects everything that the ledger had merged when the read began, or
+      fails with 503. Gift-card codes are masked.
+  - name: node
+    description: Served by every node.
+security:
+  - bearerToken: []
+
+paths:
+  /v1/sales:
+    post:
+      tags: [store]
+      operationId: createSale
+      summary: Sell a basket, all or nothing
+      description: Waits at most 1 s for a borrow when the store's slice does not cover the basket.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SaleRequest'}
+            example: {till: '7', sequence: 1, lines: [{sku: '4006381333931', quantity: 2, unit_price: 149}]}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/voids:
+    post:
+      tags: [store]
+      operationId: createVoid
+      summary: Undo one sale of this store, with its points and gift-card spend
+      description: Voiding an identity that the store has not seen succeeds, and refuses that sale if it arrives later.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/VoidRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/returns:
+    post:
+      tags: [store]
+      operationId: createReturn
+      summary: Take goods back
+      description: |
+        A return that exceeds its original is refused by the store that holds the original. Any other store
+        accepts it, and the hub lists a discrepancy.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ReturnRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/deliveries:
+    post:
+      tags: [store]
+      operationId: createDelivery
+      summary: Book delivered or found goods
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/DeliveryRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/write-offs:
+    post:
+      tags: [store]
+      operationId: createWriteOff
+      summary: Remove damaged or lost goods
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/WriteOffRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts:
+    post:
+      tags: [store]
+      operationId: createAccount
+      summary: Sign up a loyalty account; refused while partitioned
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/AccountSignupRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/gift-cards:
+    post:
+      tags: [store]
+      operationId: createGiftCard
+      summary: Issue a gift card; refused while partitioned
+      description: The receipt has the new `code`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/GiftCardIssueRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/supplier-charges:
+    post:
+      tags: [store]
+      operationId: createSupplierCharge
+      summary: Queue a charge that reaches the supplier exactly once
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SupplierChargeRequest'}
+      responses:
+        '202': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/prefetch:
+    post:
+      tags: [store]
+      operationId: prefetch
+      summary: Start the borrows that a sale will need; reserves nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/PrefetchRequest'}
+      responses:
+        '202': {description: The hint was taken.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/operations/{till}/{sequence}:
+    get:
+      tags: [store]
+      operationId: getOutcome
+      summary: Read the recorded outcome of an identity
+      parameters:
+        - $ref: '#/components/parameters/Till'
+        - $ref: '#/components/parameters/Sequence'
+      responses:
+        '200':
+          description: The body that the write received. It has `code` and `status` if the write was refused.
+          content:
+            application/json:
+              schema:
+                anyOf:
+                  - $ref: '#/components/schemas/Receipt'
+                  - $ref: '#/components/schemas/Refusal'
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tills/{till}:
+    get:
+      tags: [store]
+      operationId: getTill
+      summary: Read a till's highest recorded sequence
+      parameters:
+        - $ref: '#/components/parameters/Till'
+      responses:
+        '200':
+          description: For a till that lost its counter.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [last_sequence]
+                properties:
+                  till: {type: string}
+                  last_sequence: {type: [integer, 'null'], format: int64}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/gift-cards/lookup:
+    post:
+      tags: [store]
+      operationId: lookUpGiftCard
+      summary: Read a gift card; a POST keeps the code out of URLs
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [code]
+              properties:
+                code: {$ref: '#/components/schemas/GiftCardCode'}
+      responses:
+        '200':
+          description: In a cut, a card is spendable only where its slice already is.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/StoreBalance'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/status:
+    get:
+      tags: [store]
+      operationId: getStatus
+      summary: Read this node's view of its store
+      responses:
+        '200':
+          description: The node's status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [store, node, is_leader, mode, position]
+                properties:
+                  store: {$ref: '#/components/schemas/Store'}
+                  node: {type: string}
+                  is_leader: {type: boolean}
+                  mode: {$ref: '#/components/schemas/Mode'}
+                  position: {$ref: '#/components/schemas/Count'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/rules:
+    get:
+      tags: [store]
+      operationId: listRules
+      summary: List what each operation does while the store is partitioned
+      responses:
+        '200':
+          description: The table that the store enforces.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules]
+                properties:
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      required: [operation, rule]
+                      properties:
+                        operation: {type: string}
+                        rule: {enum: [allow, bounded, block, queue]}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/items/{sku}:
+    parameters:
+      - $ref: '#/components/parameters/Sku'
+    get:
+      tags: [store, hub]
+      operationId: getItem
+      summary: Read an item's slice (at a store) or its ledger entry (at a hub)
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The item.
+          content:
+            application/json:
+              schema:
+                anyOf:
+                  - $ref: '#/components/schemas/StoreItem'
+                  - $ref: '#/components/schemas/Item'
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      tags: [hub]
+      operationId: putItem
+      summary: Create an item, or change the fields given
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {type: string, maxLength: 256}
+                unit: {$ref: '#/components/schemas/Unit'}
+                oversell_limit:
+                  type: [integer, 'null']
+                  format: int64
+                  minimum: 0
+                  description: In units. 0 is strict escrow; null restores the default.
+                blocked:
+                  type: boolean
+                  description: A product recall. Stores stop selling the item, and it is never backordered.
+      responses:
+        '200': {$ref: '#/components/responses/Item'}
+        '201': {$ref: '#/components/responses/Item'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{account}:
+    get:
+      tags: [store, hub]
+      operationId: getAccount
+      summary: Read an account's slice (at a store) or its ledger entry (at a hub)
+      parameters:
+        - {name: account, in: path, required: true, schema: {$ref: '#/components/schemas/AccountNumber'}}
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The account.
+          content:
+            application/json:
+              schema:
+                anyOf:
+                  - $ref: '#/components/schemas/StoreBalance'
+                  - $ref: '#/components/schemas/Account'
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/items/{sku}/slices:
+    get:
+      tags: [hub]
+      operationId: listItemSlices
+      summary: List each store's slice of an item
+      parameters:
+        - $ref: '#/components/parameters/Sku'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The slices, grants in flight included.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [slices]
+                properties:
+                  sku: {$ref: '#/components/schemas/Sku'}
+                  slices:
+                    type: array
+                    items:
+                      type: object
+                      required: [store, held, mode]
+                      properties:
+                        store: {$ref: '#/components/schemas/Store'}
+                        held: {$ref: '#/components/schemas/Count'}
+                        mode: {$ref: '#/components/schemas/Mode'}
+                        has_applied_directives: {type: boolean}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/items/{sku}/adjustments:
+    post:
+      tags: [hub]
+      operationId: adjustItem
+      summary: Add or remove chain-wide stock
+      parameters:
+        - $ref: '#/components/parameters/Sku'
+        - {name: Idempotency-Key, in: header, required: true, schema: {type: string, minLength: 1, maxLength: 256}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [quantity, reason]
+              properties:
+                quantity: {type: integer, format: int64, description: Negative to remove units.}
+                reason: {type: string, maxLength: 256}
+                allocation:
+                  type: string
+                  description: '`even` splits added units over all stores at once. By default the policy allocates them.'
+      responses:
+        '201':
+          description: The adjustment was applied, now or by an earlier request with this key.
+          content:
+            application/json:
+              schema: {type: object}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: The adjustment would remove more than `on_hand`.
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores:
+    get:
+      tags: [hub]
+      operationId: listStores
+      summary: List the stores with their modes and progress
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [stores]
+                properties:
+                  stores: {type: array, items: {$ref: '#/components/schemas/StoreProgress'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}:
+    get:
+      tags: [hub]
+      operationId: getStore
+      summary: Read one store's mode and progress
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The store.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/StoreProgress'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/operations:
+    get:
+      tags: [hub]
+      operationId: listStoreOperations
+      summary: List a store's accepted operations in position order
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [operations, complete_through]
+                properties:
+                  operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
+                  complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/operations/{till}/{sequence}:
+    get:
+      tags: [hub]
+      operationId: getStoreOperation
+      summary: Read one accepted operation
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/Till'
+        - $ref: '#/components/parameters/Sequence'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The operation.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/RecordedOperation'
+                required: [complete_through]
+                properties:
+                  complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+        '404':
+          $ref: '#/components/responses/Problem'
+          description: No such operation at or below the problem's `complete_through`.
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/compensations:
+    get:
+      tags: [hub]
+      operationId: listCompensations
+      summary: List the compensations, one for each overrun
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [compensations]
+                properties:
+                  compensations: {type: array, items: {$ref: '#/components/schemas/Compensation'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/external-actions:
+    get:
+      tags: [hub]
+      operationId: listExternalActions
+      summary: List supplier charges and compensation notices with their states
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [external_actions]
+                properties:
+                  external_actions: {type: array, items: {$ref: '#/components/schemas/ExternalAction'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/discrepancies:
+    get:
+      tags: [hub]
+      operationId: listDiscrepancies
+      summary: List parked points, excess returns, and gaps in a rebuilt store's history
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [discrepancies]
+                properties:
+                  discrepancies:
+                    type: array
+                    items:
+                      type: object
+                      required: [kind]
+                      properties:
+                        kind: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /healthz:
+    get:
+      tags: [node]
+      operationId: getHealth
+      summary: Check that the process responds
+      security: []
+      responses:
+        '200': {description: The process is running.}
+  /readyz:
+    get:
+      tags: [node]
+      operationId: getReadiness
+      summary: Check that the node has caught up and may vote
+      security: []
+      responses:
+        '200': {description: The node is ready.}
+        '503': {description: The node is still catching up.}
+  /metrics:
+    get:
+      tags: [node]
+      operationId: getMetrics
+      summary: Read the metrics, with any token that the node accepts
+      responses:
+        '200':
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /openapi.yaml:
+    get:
+      tags: [node]
+      operationId: getOpenApi
+      summary: Read this document
+      security: []
+      responses:
+        '200': {description: This document.}
+
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: A store's till token at that store. The admin token at a hub, or the read-only token for reads.
+
+  parameters:
+    Sku: {name: sku, in: path, required: true, schema: {$ref: '#/components/schemas/Sku'}}
+    Store: {name: store, in: path, required: true, schema: {$ref: '#/components/schemas/Store'}}
+    Till: {name: till, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
+    Sequence: {name: sequence, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
+    After:
+      name: after
+      in: query
+      description: The `next` of the previous page.
+      schema: {type: string}
+    Limit:
+      name: limit
+      in: query
+      description: The most elements of the page. At least 1,000 is allowed.
+      schema: {type: integer, minimum: 1}
+    Consistency:
+      name: consistency
+      in: query
+      description: '`stale` lets a hub answer when it cannot confirm that it is up to date.'
+      schema: {type: string, examples: [stale]}
+
+  headers:
+    IdempotentReplayed:
+      description: '`true` if this is the recorded outcome of an earlier request.'
+      schema: {type: boolean}
+    BorrowWaitMs:
+      description: How long the request waited for a borrow. Absent if it did not wait.
+      schema: {type: integer}
+
+  responses:
+    Receipt:
+      description: Applied, and durable on two of the store's three nodes.
+      headers:
+        Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}
+        Borrow-Wait-Ms: {$ref: '#/components/headers/BorrowWaitMs'}
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Receipt'}
+    Refusal:
+      description: Final. Not applied, and never will be under this identity.
+      headers:
+        Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}
+        Borrow-Wait-Ms: {$ref: '#/components/headers/BorrowWaitMs'}
+      content:
+        application/problem+json:
+          schema: {$ref: '#/components/schemas/Refusal'}
+    Item:
+      description: The item's ledger entry.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Item'}
+    Problem:
+      description: |
+        - 400, 401, 403, 404, 413: malformed, unauthenticated, not permitted, not found, too large. Nothing changed.
+        - 410 `identity_expired`: the outcome has expired. The operation is not applied again; the hub has its record.
+        - 422 `idempotency_conflict`: the identity was already used with a different body.
+        - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`): the outcome is unknown. Send the same request
+          again, to any node.
+      content:
+        application/problem+json:
+          schema: {$ref: '#/components/schemas/Problem'}
+
+  schemas:
+    Store: {type: integer, minimum: 1, maximum: 65535}
+    Count: {type: integer, format: int64, minimum: 0}
+    Quantity:
+      type: integer
+      format: int64
+      minimum: 1
+      maximum: 1000000000000
+      description: Units, grams or minor units of money.
+    Points: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+    Sku:
+      type: string
+      minLength: 1
+      maxLength: 64
+      description: The 8, 12, 13 and 14 digit spellings of one GTIN are one item, returned as it was imported.
+    AccountNumber: {type: string, pattern: '^[0-9]{1,19}$'}
+    GiftCardCode: {type: string, minLength: 1, maxLength: 64}
+    Till:
+      type: [string, integer]
+      minLength: 1
+      maxLength: 64
+      description: '`7` and `"7"` are the same till. Responses give it as text.'
+    Mode: {enum: [connected, partitioned, recovery]}
+    Unit: {enum: [each, gram]}
+    CompleteThrough:
+      $ref: '#/components/schemas/Count'
+      description: The store's position up to which this response is complete.
+    Lines:
+      type: array
+      maxItems: 1000
+      description: A sku may repeat. May be empty only if the operation moves points or spends a gift card.
+      items:
+        type: object
+        additionalProperties: false
+        required: [sku, quantity]
+        properties:
+          sku: {$ref: '#/components/schemas/Sku'}
+          quantity: {$ref: '#/components/schemas/Quantity'}
+          unit_price: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+    Identity:
+      type: object
+      required: [till, sequence]
+      properties:
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+    Write:
+      $ref: '#/components/schemas/Identity'
+      properties:
+        reference: {type: string, maxLength: 256, description: Stored and returned.}
+        business_date: {type: string, maxLength: 256, description: Stored and returned., examples: ['2027-01-31']}
+
+    SaleRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [lines]
+      properties:
+        lines: {$ref: '#/components/schemas/Lines'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        earn_points: {$ref: '#/components/schemas/Points'}
+        redeem_points: {$ref: '#/components/schemas/Points'}
+        gift_card:
+          type: object
+          additionalProperties: false
+          required: [code, amount]
+          properties:
+            code: {$ref: '#/components/schemas/GiftCardCode'}
+            amount: {$ref: '#/components/schemas/Quantity'}
+    VoidRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [original]
+      properties:
+        original: {$ref: '#/components/schemas/Identity', unevaluatedProperties: false}
+    ReturnRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [lines]
+      properties:
+        lines: {$ref: '#/components/schemas/Lines'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        reverse_points: {$ref: '#/components/schemas/Points'}
+        restock: {type: boolean, default: true}
+        original:
+          $ref: '#/components/schemas/Identity'
+          unevaluatedProperties: false
+          required: [store]
+          properties:
+            store: {$ref: '#/components/schemas/Store'}
+    DeliveryRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [lines]
+      properties:
+        lines: {$ref: '#/components/schemas/Lines'}
+        reason:
+          enum: [delivery, found]
+          default: delivery
+          description: '`found` is for goods on the shelf that the ledger lacks, and is refused while partitioned.'
+    WriteOffRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [lines]
+      properties:
+        lines: {$ref: '#/components/schemas/Lines'}
+    AccountSignupRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [account]
+      properties:
+        account: {$ref: '#/components/schemas/AccountNumber'}
+    GiftCardIssueRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [amount]
+      properties:
+        amount: {$ref: '#/components/schemas/Quantity'}
+    SupplierChargeRequest:
+      $ref: '#/components/schemas/Write'
+      unevaluatedProperties: false
+      required: [supplier, amount]
+      properties:
+        supplier: {type: string, minLength: 1, maxLength: 256}
+        amount: {$ref: '#/components/schemas/Quantity'}
+    PrefetchRequest:
+      type: object
+      additionalProperties: false
+      anyOf: [{required: [lines]}, {required: [account]}]
+      properties:
+        lines: {$ref: '#/components/schemas/Lines'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        till: {$ref: '#/components/schemas/Till', description: Ignored.}
+        sequence: {$ref: '#/components/schemas/Count', description: Ignored.}
+
+    Receipt:
+      $ref: '#/components/schemas/Write'
+      required: [store, type, position, recorded_at, mode]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        type: {enum: [sale, void, return, delivery, write_off, account_signup, gift_card_issue, supplier_charge]}
+        position: {$ref: '#/components/schemas/Count', description: The index in the store's event log.}
+        recorded_at: {type: string, format: date-time}
+        mode: {$ref: '#/components/schemas/Mode'}
+        code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
+    RecordedOperation:
+      $ref: '#/components/schemas/Receipt'
+      description: A receipt with the fields of its request.
+      properties:
+        lines: {$ref: '#/components/schemas/Lines'}
+        voided_sale: {type: object, description: 'For a void of a recorded sale, the fields of that sale.'}
+    Problem:
+      type: object
+      description: An RFC 9457 problem document.
+      required: [status, code]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string, description: Stable; use it to tell problems apart.}
+        detail: {type: string}
+        field: {type: string, description: 'The offending field, such as `lines[2].quantity`.'}
+    Refusal:
+      $ref: '#/components/schemas/Problem'
+      required: [mode]
+      properties:
+        code:
+          type: string
+          examples:
+            - insufficient_stock
+            - insufficient_points
+            - insufficient_funds
+            - blocked_while_partitioned
+            - already_exists
+            - unknown_item
+            - item_blocked
+            - voided
+        mode: {$ref: '#/components/schemas/Mode'}
+        short_lines:
+          type: array
+          items:
+            type: object
+            required: [sku, requested, available]
+            properties:
+              sku: {$ref: '#/components/schemas/Sku'}
+              requested: {$ref: '#/components/schemas/Count'}
+              available: {$ref: '#/components/schemas/Count', description: What the store could obtain.}
+    StoreItem:
+      type: object
+      required: [sku, slice, mode]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        slice: {$ref: '#/components/schemas/Count', description: What the store may spend now.}
+        mode: {$ref: '#/components/schemas/Mode'}
+    StoreBalance:
+      type: object
+      required: [balance, slice, mode]
+      properties:
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        balance: {type: [integer, 'null'], format: int64, description: Null while partitioned.}
+        slice:
+          $ref: '#/components/schemas/Count'
+          description: What the store could spend if cut off now, an account's roaming allowance included.
+        mode: {$ref: '#/components/schemas/Mode'}
+
+    Page:
+      type: object
+      required: [next]
+      properties:
+        next: {type: [integer, string, 'null'], description: The `after` of the following page; null on the last.}
+    Item:
+      type: object
+      description: '`on_hand - debt` = imported + adjustments + delivered + restocked returns - `sold` - written off.'
+      required: [sku, name, unit, on_hand, debt, sold, held, pool, compensated, oversell_limit, blocked]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        name: {type: string}
+        unit: {$ref: '#/components/schemas/Unit'}
+        on_hand: {$ref: '#/components/schemas/Count'}
+        debt: {$ref: '#/components/schemas/Count', description: Compensated units that later stock has not repaid.}
+        sold: {type: integer, format: int64, description: Net of voids.}
+        held: {$ref: '#/components/schemas/Count', description: The sum of all slices.}
+        pool: {type: integer, format: int64}
+        compensated: {$ref: '#/components/schemas/Count'}
+        oversell_limit: {$ref: '#/components/schemas/Count'}
+        blocked: {type: boolean}
+    Account:
+      type: object
+      description: '`balance - debt` is all points credited less all points spent.'
+      required: [account, balance, debt]
+      properties:
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        balance: {$ref: '#/components/schemas/Count'}
+        debt: {$ref: '#/components/schemas/Count'}
+    StoreProgress:
+      type: object
+      required: [store, mode, merged_position, archived_position]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        mode: {type: string, examples: [connected, partitioned, recovery]}
+        merged_position: {$ref: '#/components/schemas/Count', description: The last position that every shard has merged.}
+        archived_position: {$ref: '#/components/schemas/Count', description: The last position that this hub has archived.}
+    Compensation:
+      type: object
+      required: [id, kind, store, epoch, quantity, action, recorded_at]
+      properties:
+        id: {type: [integer, string]}
+        kind: {enum: [stock, points]}
+        sku: {$ref: '#/components/schemas/Sku'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        store: {$ref: '#/components/schemas/Store'}
+        epoch: {$ref: '#/components/schemas/Count'}
+        quantity: {$ref: '#/components/schemas/Count'}
+        action: {type: string, examples: [backorder, refund, points_debt]}
+        recorded_at: {type: string, format: date-time}
+    ExternalAction:
+      type: object
+      required: [id, store, state]
+      properties:
+        id: {type: [integer, string]}
+        store: {$ref: '#/components/schemas/Store'}
+        state: {enum: [pending, done, failed, in_doubt]}
+        till: {type: string}
+        sequence: {$ref: '#/components/schemas/Count'}
+        supplier: {type: string}
+        amount: {$ref: '#/components/schemas/Quantity'}
