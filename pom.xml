@@ -20,6 +20,7 @@
     <module>simulator</module>
     <module>transport</module>
     <module>replication</module>
+    <module>directory</module>
     <module>store</module>
     <module>hub</module>
     <module>client</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-directory</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
       <artifactId>escrow-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

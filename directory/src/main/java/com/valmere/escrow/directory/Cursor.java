@@ -1,0 +1,41 @@
+package com.valmere.escrow.directory;
+
+/**
+ * How much of one shard's directory a node has: everything up to {@code ledgerIndex}, and of the next segment the keys
+ * up to {@code afterKey}.
+ *
+ * <p>The pages of that segment may come from different segments of different servers, as long as each covers the
+ * changes just after {@code ledgerIndex}. So a transfer never restarts because a link flapped or a server merged its
+ * files. An allowance may then be newer than the directory's index says, but never older.
+ *
+ * @param isFull whether the unfinished segment is a full one, which only pages of full segments can continue
+ * @param pendingIndex the index that finishing it reaches: the least of its pages'
+ */
+record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex) {
+    static Cursor at(long ledgerIndex) {
+        return new Cursor(ledgerIndex, 0, false, Long.MAX_VALUE);
+    }
+
+    /** Returns whether {@code page} starts a full segment that displaces an unfinished segment of changes. */
+    boolean isRestartedBy(Page page) {
+        return afterKey != 0
+                && !isFull
+                && page.getFromIndex() == 0
+                && at(ledgerIndex).isContinuedBy(page);
+    }
+
+    boolean isContinuedBy(Page page) {
+        return page.getFromIndex() <= ledgerIndex
+                && ledgerIndex < page.getToIndex()
+                && Long.compareUnsigned(page.getAfterKey(), afterKey) <= 0
+                && Long.compareUnsigned(afterKey, page.getLastKey()) < 0
+                && (afterKey == 0 || isFull == (page.getFromIndex() == 0));
+    }
+
+    Cursor advance(Page page) {
+        long reachedIndex = Math.min(pendingIndex, page.getToIndex());
+        return page.getLastKey() == Page.MAX_KEY
+                ? at(reachedIndex)
+                : new Cursor(ledgerIndex, page.getLastKey(), page.getFromIndex() == 0, reachedIndex);
+    }
+}
