@@ -1,0 +1,151 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ImportAccounts;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Decision;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Intent;
+import java.util.BitSet;
+
+/** Creates accounts and gift cards, and announces changes of roaming allowances. */
+final class Accounts {
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Grants grants;
+    private final WatchedKeys watchedKeys;
+    private final Records records;
+    private final LedgerClock clock;
+    private final Settings settings;
+    private final BitSet parkedIndexes = new BitSet();
+    private AllowanceListener allowanceListener = AllowanceListener.NONE;
+
+    Accounts(
+            EscrowTable table,
+            Sessions sessions,
+            Grants grants,
+            WatchedKeys watchedKeys,
+            Records records,
+            LedgerClock clock,
+            Settings settings) {
+        this.table = table;
+        this.sessions = sessions;
+        this.grants = grants;
+        this.watchedKeys = watchedKeys;
+        this.records = records;
+        this.clock = clock;
+        this.settings = settings;
+    }
+
+    void setAllowanceListener(AllowanceListener listener) {
+        allowanceListener = listener;
+    }
+
+    /** Returns the table indexes of the parked accounts. */
+    BitSet getParkedIndexes() {
+        return parkedIndexes;
+    }
+
+    /** Returns the key's row. An unknown account gets a parked one, so that its points are never dropped. */
+    Escrow getOrPark(long key) {
+        Escrow escrow = table.find(key);
+        if (escrow == null) {
+            escrow = table.addBalance(key);
+            setParked(escrow, true);
+        }
+        return escrow;
+    }
+
+    /** Changes the balance of any key. */
+    void addBalance(Escrow escrow, long quantity) {
+        long oldAllowance = getAllowance(escrow);
+        escrow.addBalance(quantity, clock.getElapsedMs());
+        announceAllowance(escrow, oldAllowance);
+    }
+
+    /** Applies each account's first import row, and skips any later one. */
+    CommandResult.Builder importAccounts(ImportAccounts command) {
+        int appliedCount = 0;
+        long totalPoints = 0;
+        for (int row = 0; row < command.getKeysCount(); row++) {
+            Escrow account = register(command.getKeys(row));
+            if (account.hasFlag(Escrow.Flag.IMPORTED)) {
+                continue;
+            }
+            account.setImported(command.getPoints(row));
+            addBalance(account, command.getPoints(row));
+            watchedKeys.touchIfNeeded(account);
+            Session homeStore = sessions.find(command.getHomeStores(row));
+            if (homeStore != null) {
+                grants.refill(account, homeStore);
+            }
+            appliedCount++;
+            totalPoints = Quantities.add(totalPoints, command.getPoints(row));
+        }
+        records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints);
+        return Results.ofImport(command.getKeysCount(), appliedCount);
+    }
+
+    /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */
+    void decide(Intent intent, Session session) {
+        Escrow existing = table.find(intent.getKey());
+        Decision.Result result;
+        if (intent.getEpoch() != session.getEpoch()) {
+            result = Decision.Result.RESULT_EXPIRED;
+        } else if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
+            result = Decision.Result.RESULT_ALREADY_EXISTS;
+        } else {
+            result = Decision.Result.RESULT_ACCEPTED;
+            Escrow escrow = register(intent.getKey());
+            addBalance(escrow, Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+            grants.refill(escrow, session);
+        }
+        session.getDirectives()
+                .add(Directive.newBuilder()
+                        .setDecision(Decision.newBuilder()
+                                .setIntentPosition(intent.getPosition())
+                                .setResult(result)));
+    }
+
+    /** Rebuilds what the restored table implies. */
+    void indexParkedAccounts() {
+        for (int index = 0; index < table.getBalanceCount(); index++) {
+            if (table.getBalance(index).hasFlag(Escrow.Flag.PARKED)) {
+                parkedIndexes.set(index);
+            }
+        }
+    }
+
+    /** Returns the key's row, which is created, or adopts the points that were parked. */
+    private Escrow register(long key) {
+        Escrow escrow = table.find(key);
+        if (escrow == null) {
+            return table.addBalance(key);
+        }
+        if (escrow.hasFlag(Escrow.Flag.PARKED)) {
+            setParked(escrow, false);
+            announceAllowance(escrow, 0);
+        }
+        return escrow;
+    }
+
+    private void setParked(Escrow escrow, boolean isParked) {
+        escrow.setFlag(Escrow.Flag.PARKED, isParked);
+        parkedIndexes.set(table.getBalanceIndex(escrow.getKey()), isParked);
+    }
+
+    private void announceAllowance(Escrow escrow, long oldAllowance) {
+        long allowance = getAllowance(escrow);
+        if (allowance != oldAllowance) {
+            allowanceListener.onAllowanceChanged(clock.getLedgerIndex(), escrow.getKey(), allowance);
+        }
+    }
+
+    private long getAllowance(Escrow escrow) {
+        return AllowanceView.getAllowance(escrow, settings.getRoamingAllowanceCap());
+    }
+}

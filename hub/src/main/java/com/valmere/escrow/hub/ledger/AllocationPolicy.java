@@ -1,0 +1,134 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Demand;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.ReclaimPolicy;
+
+/**
+ * Decides how large slices should be. It changes nothing, and no promise depends on its answers: they set only how
+ * often a sale waits or is falsely refused, and how much a cut puts at stake. journal/allocation.md has the
+ * measurements behind the constants.
+ */
+final class AllocationPolicy {
+    /** Units per store that a new item keeps in the pool before it is split generously. */
+    private static final long RESERVE_PER_STORE = 20;
+
+    private static final int PLENTIFUL_BUDGET_DIVISOR = 2;
+    private static final int SCARCE_BUDGET_DIVISOR = 10;
+
+    /** An item is scarce when the last minute's rate, seen in enough reports, would sell it out within this time. */
+    private static final double SCARCE_HORIZON_MINUTES = 60;
+
+    private static final double SCARCE_MIN_REPORT_COUNT = 20;
+
+    /** Before this, an item's demand is too new to tell an ordinary item from a flash sale. */
+    private static final double MIN_WINDOW_MS = 600_000;
+
+    private static final double COVER_MS = 2 * Demand.DAY_MS;
+
+    /** Limits how far a few early sales are extrapolated. */
+    private static final double MAX_EXTRAPOLATION = 64;
+
+    /** Bounds the memory that account slices take on a store node. */
+    private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
+
+    private static final int MAX_STORES_PER_ACCOUNT = 4;
+
+    private final Sessions sessions;
+    private final LedgerClock clock;
+    private final int shardCount;
+
+    AllocationPolicy(Sessions sessions, LedgerClock clock, int shardCount) {
+        this.sessions = sessions;
+        this.clock = clock;
+        this.shardCount = shardCount;
+    }
+
+    /** Returns the slice that every store gets of an item of whose demand nothing is known. */
+    long getEvenShare(long stock) {
+        long unitsPerStore = stock / sessions.getOpenStoreCount();
+        if (unitsPerStore < 2) {
+            return 0;
+        }
+        long generousShare = (unitsPerStore - RESERVE_PER_STORE) / PLENTIFUL_BUDGET_DIVISOR;
+        return Math.max(1, Math.max(unitsPerStore / SCARCE_BUDGET_DIVISOR, generousShare));
+    }
+
+    /** Returns the slice that the store should keep for future sales. Demand for points and gift cards is unknown. */
+    long getTarget(Escrow escrow, Session session) {
+        return escrow instanceof Item item ? getItemTarget(item, session) : 0;
+    }
+
+    /** Returns what to add, from the pool, to the slice of a store that has just used the key. */
+    long getRefill(Escrow escrow, Session session) {
+        if (escrow instanceof Item item) {
+            long held = item.getHeld(session);
+            long target = getItemTarget(item, session);
+            return 2 * held < target ? target - held : 0;
+        }
+        // Points follow the member: a store where they were earned gets the pool, once that is worth a directive.
+        boolean isPoolLarge = escrow.getPool() >= Math.ceilDiv(escrow.getBalance(), 4);
+        return isPoolLarge && acceptsBalanceSlice(escrow, session) ? escrow.getPool() : 0;
+    }
+
+    /** Returns whether slices far above their targets should be recalled. True once per tenth of the stock at most. */
+    boolean shouldTrim(Item item) {
+        return item.getBalance() < item.getTrimBalance() - item.getTrimBalance() / 10
+                && !item.hasFlag(Escrow.Flag.PINNED)
+                && (double) item.getTotalHeld() > 1.75 * (double) getBudget(item);
+    }
+
+    /** Returns how much of a partitioned store's slice may be granted again, once the reclaim delay has passed. */
+    long getReclaimable(Escrow escrow, Session session, ReclaimPolicy reclaimPolicy) {
+        long held = escrow.getHeld(session);
+        return switch (reclaimPolicy) {
+            case RECLAIM_POLICY_FULL -> held;
+            case RECLAIM_POLICY_FORECAST -> Math.max(0, held - forecastSales(escrow, session));
+            case RECLAIM_POLICY_NONE, UNRECOGNIZED -> 0;
+        };
+    }
+
+    private long getItemTarget(Item item, Session session) {
+        Demand demand = item.getDemand();
+        int storeCount = sessions.getOpenStoreCount();
+        long budget = getBudget(item);
+        double units = demand.getUnits(session);
+        double cover = units * Math.min(MAX_EXTRAPOLATION, COVER_MS / demand.getWindowMs(clock.getElapsedMs()));
+        // One imagined sale per store keeps the first store that sells from taking the whole budget.
+        double fairShare = (double) budget * units / (demand.getTotal() + storeCount);
+        long floor = budget < storeCount ? 0 : Math.max(1, budget / storeCount / 4);
+        return Math.max(floor, (long) Math.min(cover, fairShare));
+    }
+
+    /** Returns what all slices of the item should add up to, at most. */
+    private long getBudget(Item item) {
+        long balance = Math.max(0, item.getBalance());
+        Demand demand = item.getDemand();
+        long nowMs = clock.getElapsedMs();
+        boolean isScarce = demand.getUnitsInLastMinute(nowMs) * SCARCE_HORIZON_MINUTES > (double) balance
+                && demand.getReportsInLastMinute(nowMs) >= SCARCE_MIN_REPORT_COUNT;
+        if (isScarce) {
+            return balance / SCARCE_BUDGET_DIVISOR;
+        }
+        return demand.getWindowMs(nowMs) < MIN_WINDOW_MS
+                ? getEvenShare(balance) * sessions.getOpenStoreCount()
+                : balance / PLENTIFUL_BUDGET_DIVISOR;
+    }
+
+    private boolean acceptsBalanceSlice(Escrow escrow, Session session) {
+        boolean isStoreFull =
+                escrow.isAccount() && session.getAccountSliceCount() >= MAX_ACCOUNT_SLICES_PER_STORE / shardCount;
+        boolean isFamiliar = escrow.getCellCount() < MAX_STORES_PER_ACCOUNT || escrow.hasCell(session);
+        return isFamiliar && (!isStoreFull || escrow.getHeld(session) > 0);
+    }
+
+    private long forecastSales(Escrow escrow, Session session) {
+        if (!(escrow instanceof Item item)) {
+            return 0;
+        }
+        double cutMs = (double) (clock.getElapsedMs() - session.getPartitionedAtMs());
+        double observedMs = Math.max(1, item.getDemand().getWindowMs(clock.getElapsedMs()) - cutMs);
+        return (long) Math.ceil(item.getDemand().getUnits(session) * cutMs / observedMs);
+    }
+}

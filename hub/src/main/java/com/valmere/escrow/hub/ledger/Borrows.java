@@ -1,0 +1,199 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.Borrower;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Serves each key's borrowers first in, first out: from the pool, then by recalls from live stores, and only then by
+ * reclaiming. A borrower's own slice may be recalled for an earlier one, so two stores cannot livelock.
+ */
+final class Borrows {
+    /** A little longer than a sale waits. */
+    private static final int BORROW_TIMEOUT_TICKS = 12;
+
+    private final Sessions sessions;
+    private final Grants grants;
+    private final AllocationPolicy policy;
+    private final SoldOutMarkers soldOutMarkers;
+    private final LedgerClock clock;
+    private final Long2ObjectSortedMap<Int2ObjectLinkedOpenHashMap<Borrower>> queues = new Long2ObjectAVLTreeMap<>();
+
+    Borrows(Sessions sessions, Grants grants, AllocationPolicy policy, SoldOutMarkers markers, LedgerClock clock) {
+        this.sessions = sessions;
+        this.grants = grants;
+        this.policy = policy;
+        this.soldOutMarkers = markers;
+        this.clock = clock;
+    }
+
+    LongSet getKeys() {
+        return queues.keySet();
+    }
+
+    /** Queues a borrow. One that the store already has for the key is replaced, and keeps its turn. */
+    void add(long key, Session session, long quantity) {
+        add(Borrower.newBuilder()
+                .setKey(key)
+                .setStore(session.getStore())
+                .setQuantity(quantity)
+                .setTick(clock.getTickCount())
+                .build());
+    }
+
+    /** Answers the borrowers of a key that it can, and recalls units for the rest. */
+    void serve(Escrow escrow, boolean mayGrant) {
+        Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
+        if (queue == null) {
+            return;
+        }
+        queue.values().removeIf(borrower -> isObsolete(escrow, borrower));
+        if (mayGrant && !queue.isEmpty()) {
+            List<Borrower> ready = new ArrayList<>(queue.values());
+            // A recall in flight may empty a slice that looks sufficient, so its store waits for the release.
+            ready.removeIf(borrower -> isBeingRecalled(escrow, getSession(borrower)));
+            if (getTotalShortage(escrow, ready) <= escrow.getPool()) {
+                grantInOrder(escrow, ready, 0);
+            } else {
+                serveScarceKey(escrow, ready);
+            }
+        }
+        if (queue.isEmpty()) {
+            queues.remove(escrow.getKey());
+        }
+    }
+
+    /** Returns whether the borrow needs no grant. It denies one that has timed out. */
+    private boolean isObsolete(Escrow escrow, Borrower borrower) {
+        Session session = getSession(borrower);
+        if (!session.isLive()) {
+            return true;
+        }
+        if (getShortage(escrow, borrower) == 0 && !isBeingRecalled(escrow, session)) {
+            return true;
+        }
+        if (session.isRetiring() || getAgeTicks(borrower) >= BORROW_TIMEOUT_TICKS) {
+            session.getDirectives()
+                    .addDenial(escrow.getKey(), Math.min(escrow.getHeld(session), borrower.getQuantity() - 1));
+            return true;
+        }
+        return false;
+    }
+
+    private void serveScarceKey(Escrow escrow, List<Borrower> ready) {
+        Supply supply = grants.getSupply(escrow);
+        long obtainable = supply.getObtainable(escrow.getBalance());
+        List<Borrower> servable = new ArrayList<>();
+        long totalQuantity = 0;
+        for (Borrower borrower : ready) {
+            if (borrower.getQuantity() > obtainable) {
+                deny(escrow, borrower, obtainable);
+            } else if (borrower.getQuantity() <= obtainable - supply.unresponsiveHeld()) {
+                // One that depends on a silent store keeps waiting, but holds up nobody.
+                servable.add(borrower);
+                totalQuantity = Quantities.add(totalQuantity, borrower.getQuantity());
+            }
+        }
+        // Reclaim only what would still be missing if every responsive store released its whole slice.
+        long backedQuantity = escrow.getBalance() - supply.partitionedHeld() - supply.unresponsiveHeld();
+        long reclaimed = Math.clamp(totalQuantity - backedQuantity, 0, supply.reclaimable());
+        List<Borrower> waiting = grantInOrder(escrow, servable, reclaimed);
+        if (!waiting.isEmpty()) {
+            recallFor(escrow, waiting, escrow.getPool() + reclaimed + supply.expectedRelease());
+        }
+    }
+
+    /** Returns the borrowers from the first one that cannot be served yet. */
+    private List<Borrower> grantInOrder(Escrow escrow, List<Borrower> borrowers, long reclaimable) {
+        long laterShortage = getTotalShortage(escrow, borrowers);
+        for (int i = 0; i < borrowers.size(); i++) {
+            Borrower borrower = borrowers.get(i);
+            long shortage = getShortage(escrow, borrower);
+            if (shortage > escrow.getPool() + reclaimable) {
+                return borrowers.subList(i, borrowers.size());
+            }
+            Session session = getSession(borrower);
+            laterShortage -= shortage;
+            long surplus = Math.min(policy.getTarget(escrow, session), escrow.getPool() - shortage - laterShortage);
+            grants.grant(escrow, session, shortage + Math.max(0, surplus), reclaimable);
+            remove(borrower);
+        }
+        return List.of();
+    }
+
+    private void recallFor(Escrow escrow, List<Borrower> waiting, long expectedSupply) {
+        long missing = getTotalShortage(escrow, waiting) - expectedSupply;
+        if (missing <= 0) {
+            return;
+        }
+        Borrower first = waiting.getFirst();
+        Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
+        List<Session> idleHolders = new ArrayList<>();
+        List<Session> laterBorrowers = new ArrayList<>();
+        for (Session holder : sessions.getHolders(escrow)) {
+            if (holder.isLive() && holder.getStore() != first.getStore()) {
+                (queue.containsKey(holder.getStore()) ? laterBorrowers : idleHolders).add(holder);
+            }
+        }
+        // Stores have often sold what the shard thinks they hold, so ask for more the longer the first has waited.
+        long requested = Math.min(missing, Quantities.LIMIT >> BORROW_TIMEOUT_TICKS) << (1 + getAgeTicks(first));
+        long recalled = requested - grants.recallQuantity(escrow, idleHolders, requested);
+        grants.recallQuantity(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
+    }
+
+    private void deny(Escrow escrow, Borrower borrower, long obtainable) {
+        Session session = getSession(borrower);
+        if (obtainable > 0 || !soldOutMarkers.markIfItem(escrow, session)) {
+            session.getDirectives().addDenial(escrow.getKey(), Math.max(obtainable, escrow.getHeld(session)));
+        }
+        remove(borrower);
+    }
+
+    private long getTotalShortage(Escrow escrow, List<Borrower> borrowers) {
+        long total = 0;
+        for (Borrower borrower : borrowers) {
+            total = Quantities.add(total, getShortage(escrow, borrower));
+        }
+        return total;
+    }
+
+    private long getShortage(Escrow escrow, Borrower borrower) {
+        return Math.max(0, borrower.getQuantity() - escrow.getHeld(getSession(borrower)));
+    }
+
+    private static boolean isBeingRecalled(Escrow escrow, Session session) {
+        return session.getDirectives().findRecall(escrow.getKey()) != null;
+    }
+
+    private long getAgeTicks(Borrower borrower) {
+        return clock.getTickCount() - borrower.getTick();
+    }
+
+    private Session getSession(Borrower borrower) {
+        return sessions.get(borrower.getStore());
+    }
+
+    private void add(Borrower borrower) {
+        queues.computeIfAbsent(borrower.getKey(), _ -> new Int2ObjectLinkedOpenHashMap<>(1))
+                .put(borrower.getStore(), borrower);
+    }
+
+    private void remove(Borrower borrower) {
+        queues.get(borrower.getKey()).remove(borrower.getStore());
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        queues.values().forEach(queue -> image.addAllBorrowers(queue.values()));
+    }
+
+    void restoreFrom(LedgerImage image) {
+        image.getBorrowersList().forEach(this::add);
+    }
+}

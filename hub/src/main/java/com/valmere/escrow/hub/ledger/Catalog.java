@@ -1,0 +1,151 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.ItemLabel;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyList;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The names of the shard's items and which are blocked, and how both reach the stores. Items are never removed. */
+final class Catalog {
+    private static final int ABSENT = -1;
+
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Grants grants;
+    private final AllocationPolicy policy;
+    private final List<ItemLabel> labels = new ArrayList<>();
+    private final Object2IntOpenHashMap<String> indexByCanonicalSku = new Object2IntOpenHashMap<>();
+    private final LongSortedSet blockedKeys = new LongAVLTreeSet();
+    private boolean hasEverBlocked;
+
+    Catalog(EscrowTable table, Sessions sessions, Grants grants, AllocationPolicy policy) {
+        this.table = table;
+        this.sessions = sessions;
+        this.grants = grants;
+        this.policy = policy;
+    }
+
+    @Nullable
+    Item findItem(String sku) {
+        int index = indexByCanonicalSku.getOrDefault(Skus.canonicalize(sku), ABSENT);
+        return index == ABSENT ? null : table.getItem(index);
+    }
+
+    ItemLabel getLabel(Item item) {
+        return labels.get(item.getIndex());
+    }
+
+    void rename(Item item, String name) {
+        labels.set(item.getIndex(), getLabel(item).toBuilder().setName(name).build());
+    }
+
+    /** Adds an item without stock. The same command must call {@link #publishItems}. */
+    Item addItem(ItemLabel label) {
+        addLabel(label);
+        return table.addItem();
+    }
+
+    /** Sends the items from {@code firstIndex} on to every live store, each with an even share of its stock. */
+    void publishItems(int firstIndex) {
+        int endIndex = table.getItemCount();
+        List<Session> grantees = sessions.getGrantees();
+        for (int index = firstIndex; index < endIndex; index++) {
+            Item item = table.getItem(index);
+            item.setInitialShare(policy.getEvenShare(item.getBalance()), grantees.size());
+            item.setTrimBalance(item.getBalance());
+        }
+        for (Session session : grantees) {
+            session.getSharedItems().set(firstIndex, endIndex);
+            session.getDirectives().addCatalogPages(firstIndex, endIndex);
+        }
+    }
+
+    /** Sends a store that begins an epoch the items that it lacks, and the blocked items. */
+    void catchUp(Session session, int storeCatalogSize) {
+        session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
+        if (hasEverBlocked) {
+            sendBlockedItems(session);
+        }
+        for (int index = storeCatalogSize; index < table.getItemCount(); index++) {
+            Item item = table.getItem(index);
+            long share = policy.getEvenShare(item.getBalance());
+            if (share == 0 || item.hasFlag(Escrow.Flag.WATCHED) || item.getHeld(session) > 0) {
+                continue;
+            }
+            // The initial share takes no memory, so prefer it while it is still about the right size.
+            long initialShare = item.getInitialShare();
+            boolean fits = initialShare <= Math.min(2 * share, item.getPool()) && share <= 2 * initialShare;
+            if (fits && !item.hasCell(session)) {
+                item.addInitialShare(session);
+            } else {
+                grants.grantFromPool(item, session, share);
+            }
+        }
+    }
+
+    /** Returns the skus of the items with indexes in {@code [firstIndex, endIndex)}. */
+    CatalogPage.Builder createPage(int firstIndex, int endIndex) {
+        CatalogPage.Builder page = CatalogPage.newBuilder().setFirstIndex(firstIndex);
+        labels.subList(firstIndex, endIndex).forEach(label -> page.addSkus(label.getSku()));
+        return page;
+    }
+
+    /** Returns a page with the initial shares that {@code session} received. */
+    CatalogPage.Builder createPage(int firstIndex, int endIndex, Session session) {
+        CatalogPage.Builder page = createPage(firstIndex, endIndex);
+        for (int index = firstIndex; index < endIndex; index++) {
+            page.addSlices(
+                    session.getSharedItems().get(index) ? table.getItem(index).getInitialShare() : 0);
+        }
+        return page;
+    }
+
+    boolean isBlocked(long key) {
+        return blockedKeys.contains(key);
+    }
+
+    void setBlocked(Item item, boolean isBlocked) {
+        boolean hasChanged = isBlocked ? blockedKeys.add(item.getKey()) : blockedKeys.remove(item.getKey());
+        if (hasChanged) {
+            hasEverBlocked = true;
+            sessions.getGrantees().forEach(this::sendBlockedItems);
+        }
+    }
+
+    private void sendBlockedItems(Session session) {
+        session.getDirectives().add(Directive.newBuilder().setBlockedItems(getBlockedItems()));
+    }
+
+    private KeyList getBlockedItems() {
+        return KeyList.newBuilder().addAllKeys(blockedKeys).build();
+    }
+
+    private void addLabel(ItemLabel label) {
+        indexByCanonicalSku.put(Skus.canonicalize(label.getSku()), labels.size());
+        labels.add(label);
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        image.addAllItemLabels(labels);
+        if (hasEverBlocked) {
+            image.setBlockedItems(getBlockedItems());
+        }
+    }
+
+    void restoreFrom(LedgerImage image) {
+        image.getItemLabelsList().forEach(this::addLabel);
+        hasEverBlocked = image.hasBlockedItems();
+        blockedKeys.addAll(image.getBlockedItems().getKeysList());
+    }
+}

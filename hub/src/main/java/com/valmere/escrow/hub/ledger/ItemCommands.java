@@ -1,0 +1,98 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ImportDemand;
+import com.valmere.escrow.hub.wire.ImportItems;
+import com.valmere.escrow.hub.wire.ItemLabel;
+import com.valmere.escrow.hub.wire.PutItem;
+
+/** The commands that create and edit items. */
+record ItemCommands(
+        EscrowTable table,
+        Catalog catalog,
+        Sessions sessions,
+        Grants grants,
+        WatchedKeys watchedKeys,
+        Records records,
+        LedgerClock clock) {
+
+    /** Applies each item's first import row, and skips any later one. */
+    CommandResult.Builder importItems(ImportItems command) {
+        int firstNewIndex = table.getItemCount();
+        int appliedCount = 0;
+        long totalStock = 0;
+        for (ImportItems.Row row : command.getRowsList()) {
+            Item item = catalog.findItem(row.getSku());
+            if (item == null) {
+                item = catalog.addItem(ItemLabel.newBuilder()
+                        .setSku(row.getSku())
+                        .setName(row.getName())
+                        .setUnit(row.getUnit())
+                        .build());
+            } else if (item.hasFlag(Escrow.Flag.IMPORTED)) {
+                continue;
+            }
+            item.setImported(row.getStock());
+            item.addBalance(row.getStock(), clock.getElapsedMs());
+            if (item.getIndex() < firstNewIndex) {
+                grants.allocateByPolicy(item);
+                watchedKeys.touchIfNeeded(item);
+            }
+            appliedCount++;
+            totalStock = Quantities.add(totalStock, row.getStock());
+        }
+        catalog.publishItems(firstNewIndex);
+        records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS, appliedCount, totalStock);
+        return Results.ofImport(command.getRowsCount(), appliedCount);
+    }
+
+    CommandResult.Builder importDemand(ImportDemand command) {
+        int appliedCount = 0;
+        // Targets depend on an item's total demand, so every rate is set before any slice is refilled.
+        for (boolean isRefillPass : new boolean[] {false, true}) {
+            for (int row = 0; row < command.getStoresCount(); row++) {
+                Item item = catalog.findItem(command.getSkus(row));
+                Session session = sessions.find(command.getStores(row));
+                if (item == null || session == null) {
+                    continue;
+                }
+                if (isRefillPass) {
+                    grants.refill(item, session);
+                    appliedCount++;
+                } else {
+                    item.getDemand().setDailyRate(session, command.getUnitsPerDay(row), clock.getElapsedMs());
+                }
+            }
+        }
+        return Results.ofImport(command.getStoresCount(), appliedCount);
+    }
+
+    CommandResult.Builder putItem(PutItem command) {
+        Item item = catalog.findItem(command.getSku());
+        boolean isNew = item == null;
+        if (item == null) {
+            item = catalog.addItem(ItemLabel.newBuilder()
+                    .setSku(command.getSku())
+                    .setUnit(command.getUnit())
+                    .build());
+            catalog.publishItems(item.getIndex());
+        }
+        if (command.hasName()) {
+            catalog.rename(item, command.getName());
+        }
+        if (command.hasOversellLimit()) {
+            item.setOversellLimit(
+                    Math.clamp(command.getOversellLimit(), Item.DEFAULT_OVERSELL_LIMIT, Quantities.LIMIT));
+        }
+        if (command.hasBlocked()) {
+            catalog.setBlocked(item, command.getBlocked());
+        }
+        watchedKeys.touchIfNeeded(item);
+        return Results.of(isNew ? CommandResult.Status.STATUS_CREATED : CommandResult.Status.STATUS_OK);
+    }
+}

@@ -1,0 +1,179 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.PendingDirective;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateMachine;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard of the master ledger: a pure state machine over {@link LedgerCommand}s, with no I/O, clock, thread or
+ * randomness. Confined to the node's event loop.
+ */
+public final class Ledger implements StateMachine<CommandResult> {
+    public static final long TICK_INTERVAL_MS = 100;
+
+    private final int shardNumber;
+    private final int shardCount;
+    private final int initialStoreCount;
+    private AllowanceListener allowanceListener = AllowanceListener.NONE;
+    private Shard shard;
+
+    /** Creates an empty shard with sessions for stores 1 to {@code initialStoreCount}. */
+    public Ledger(int shardNumber, int shardCount, int initialStoreCount) {
+        this.shardNumber = shardNumber;
+        this.shardCount = shardCount;
+        this.initialStoreCount = initialStoreCount;
+        this.shard = createInitialShard();
+    }
+
+    @Override
+    public CommandResult apply(long index, ByteString command) {
+        try {
+            return apply(index, LedgerCommand.parseFrom(command));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the ledger command at index " + index + " is malformed", e);
+        }
+    }
+
+    public CommandResult apply(long index, LedgerCommand command) {
+        long oldCap = shard.settings.getRoamingAllowanceCap();
+        CommandResult result = shard.apply(index, command);
+        if (shard.settings.getRoamingAllowanceCap() != oldCap) {
+            allowanceListener.onAllowancesReplaced();
+        }
+        return result;
+    }
+
+    public QueryResult query(LedgerQuery query) {
+        return LedgerQueries.answer(shard, query);
+    }
+
+    /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
+    public boolean changesState(Report report) {
+        return shard.reportMerger.changesState(report);
+    }
+
+    /** Returns the session's state, with the directives after {@code afterDirective} until they reach a size. */
+    public Reply.Builder createReply(int store, long afterDirective, int maxDirectiveBytes) {
+        Session session = shard.sessions.get(store);
+        Reply.Builder reply = Reply.newBuilder()
+                .setStore(store)
+                .setShard(shardNumber)
+                .setEpoch(session.getEpoch())
+                .setMode(session.getMode())
+                .setCursor(session.getCursor())
+                .setMergedPosition(session.getMergedPosition())
+                .setLedgerIndex(getAppliedIndex());
+        int sizeBytes = 0;
+        for (PendingDirective pending : session.getDirectives().getPending()) {
+            if (!session.isLive() || sizeBytes >= maxDirectiveBytes) {
+                break;
+            }
+            if (pending.getDirective().getNumber() > afterDirective) {
+                Directive directive = fillDirective(pending, session);
+                reply.addDirectives(directive);
+                sizeBytes += directive.getSerializedSize();
+            }
+        }
+        return reply;
+    }
+
+    /** Returns the stores that have new directives or a new mode since the last call. */
+    public int[] drainUpdatedStores() {
+        return shard.sessions.drainUpdatedStores();
+    }
+
+    public @Nullable SessionView getSession(int store) {
+        Session session = shard.sessions.find(store);
+        return session == null ? null : session.toView();
+    }
+
+    public int[] getStores() {
+        return shard.sessions.getAll().stream().mapToInt(Session::getStore).toArray();
+    }
+
+    /** Returns whether a borrow or an adjustment waits, so that the leader should send ticks. */
+    public boolean needsTick() {
+        return shard.needsTick();
+    }
+
+    /** Returns a live view, in id order. */
+    public Collection<ExternalAction> getPendingActions() {
+        return shard.records.getPendingActions();
+    }
+
+    /** Returns the Raft index of the last command. */
+    public long getAppliedIndex() {
+        return shard.clock.getLedgerIndex();
+    }
+
+    public void setAllowanceListener(AllowanceListener listener) {
+        allowanceListener = listener;
+        shard.accounts.setAllowanceListener(listener);
+    }
+
+    public AllowanceView captureAllowances() {
+        return new AllowanceView(shard.table, shard.settings.getRoamingAllowanceCap(), getAppliedIndex());
+    }
+
+    public LedgerView captureLedger() {
+        return new LedgerView(shard);
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        return new LedgerSnapshot(shard);
+    }
+
+    @Override
+    public void restoreSnapshot(InputStream input) throws IOException {
+        Shard restored = new Shard(shardNumber, shardCount);
+        LedgerSnapshot.restore(restored, input);
+        replaceShard(restored);
+    }
+
+    @Override
+    public void reset() {
+        replaceShard(createInitialShard());
+    }
+
+    private Shard createInitialShard() {
+        Shard initial = new Shard(shardNumber, shardCount);
+        for (int store = 1; store <= initialStoreCount; store++) {
+            initial.sessions.add(store);
+        }
+        return initial;
+    }
+
+    private void replaceShard(Shard replacement) {
+        shard = replacement;
+        shard.accounts.setAllowanceListener(allowanceListener);
+        allowanceListener.onAllowancesReplaced();
+    }
+
+    private Directive fillDirective(PendingDirective pending, Session session) {
+        Directive directive = pending.getDirective();
+        if (!directive.hasCatalogPage()) {
+            return directive;
+        }
+        int firstIndex = directive.getCatalogPage().getFirstIndex();
+        return directive.toBuilder()
+                .setCatalogPage(
+                        shard.catalog.createPage(firstIndex, firstIndex + pending.getCatalogPageSize(), session))
+                .build();
+    }
+}

@@ -1,0 +1,59 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.wire.ClockImage;
+
+/** The shard's notions of time, all taken from commands. */
+final class LedgerClock {
+    /** A longer step between two commands is taken for a clock jump. */
+    private static final long MAX_STEP_MS = 3_600_000;
+
+    private long ledgerIndex;
+    private long wallTimeMs;
+    private long elapsedMs;
+    private long tickCount;
+
+    void advance(long index, long commandTimeMs) {
+        elapsedMs += Math.clamp(commandTimeMs - wallTimeMs, 0, MAX_STEP_MS);
+        wallTimeMs = commandTimeMs;
+        ledgerIndex = index;
+    }
+
+    void tick() {
+        tickCount++;
+    }
+
+    /** Returns the Raft index of the last command. */
+    long getLedgerIndex() {
+        return ledgerIndex;
+    }
+
+    long getWallTimeMs() {
+        return wallTimeMs;
+    }
+
+    /** Returns a time that never goes back, for ageing demand and peak balances. */
+    long getElapsedMs() {
+        return elapsedMs;
+    }
+
+    /** Returns the number of ticks, which pass only while a borrow or an adjustment waits. */
+    long getTickCount() {
+        return tickCount;
+    }
+
+    ClockImage toImage() {
+        return ClockImage.newBuilder()
+                .setLedgerIndex(ledgerIndex)
+                .setWallTimeMs(wallTimeMs)
+                .setElapsedMs(elapsedMs)
+                .setTickCount(tickCount)
+                .build();
+    }
+
+    void restore(ClockImage image) {
+        ledgerIndex = image.getLedgerIndex();
+        wallTimeMs = image.getWallTimeMs();
+        elapsedMs = image.getElapsedMs();
+        tickCount = image.getTickCount();
+    }
+}

@@ -1,0 +1,231 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.ItemLabel;
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSummary;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.SliceView;
+import com.valmere.escrow.hub.wire.StorePage;
+import com.valmere.escrow.protocol.Keys;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
+
+/** Answers one {@link LedgerQuery}. */
+final class LedgerQueries {
+    private final Shard shard;
+    private final EscrowTable table;
+    private final QueryResult.Builder result = QueryResult.newBuilder();
+
+    private LedgerQueries(Shard shard) {
+        this.shard = shard;
+        this.table = shard.table;
+    }
+
+    static QueryResult answer(Shard shard, LedgerQuery query) {
+        LedgerQueries queries = new LedgerQueries(shard);
+        queries.fillResult(query);
+        return queries.result.setLedgerIndex(shard.clock.getLedgerIndex()).build();
+    }
+
+    private void fillResult(LedgerQuery query) {
+        Records records = shard.records;
+        switch (query.getKindCase()) {
+            case GET_ITEM -> findItem(query.getGetItem(), this::addItem);
+            case GET_ITEM_SLICES -> findItem(query.getGetItemSlices(), this::addItemWithSlices);
+            case GET_BALANCE -> findBalance(query.getGetBalance());
+            case GET_ACTION -> result.addAllActions(records.findAction(query.getGetAction()));
+            case GET_SUMMARY -> result.setSummary(createSummary());
+            case COUNT_LAGGING_STORES -> countLaggingStores(query.getCountLaggingStores());
+            case LIST_SESSIONS -> listSessions(query.getListSessions());
+            case LIST_ITEMS -> listIndexes(query.getListItems(), table.getItemCount(), i -> addItem(table.getItem(i)));
+            case LIST_BALANCES ->
+                listIndexes(query.getListBalances(), table.getBalanceCount(), i -> addBalance(table.getBalance(i)));
+            case LIST_PARKED_ACCOUNTS -> listParkedAccounts(query.getListParkedAccounts());
+            case LIST_OVERCOMMITTED_ITEMS -> listOvercommittedItems(query.getListOvercommittedItems());
+            case LIST_SKUS -> listSkus(query.getListSkus());
+            case LIST_STORE_SLICES -> listStoreSlices(query.getListStoreSlices());
+            case LIST_COMPENSATIONS ->
+                result.addAllCompensations(getRecordPage(query.getListCompensations(), records.getCompensations()));
+            case LIST_ACTIONS -> result.addAllActions(getRecordPage(query.getListActions(), records.getActions()));
+            case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.getFeedEntries()));
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    private void findItem(String sku, Consumer<Item> consumer) {
+        Item item = shard.catalog.findItem(sku);
+        if (item != null) {
+            consumer.accept(item);
+        }
+    }
+
+    private void findBalance(long key) {
+        Escrow escrow = Keys.isItem(key) ? null : table.find(key);
+        if (escrow != null) {
+            addBalance(escrow);
+        }
+    }
+
+    private void countLaggingStores(long ledgerIndex) {
+        result.setLaggingStoreCount((int) shard.sessions.getAll().stream()
+                .filter(session -> session.isLive()
+                        && session.getDirectives().getPending().stream()
+                                .limit(1)
+                                .anyMatch(directive -> directive.getLedgerIndex() <= ledgerIndex))
+                .count());
+    }
+
+    /** The cursor is a store number. */
+    private void listSessions(Page page) {
+        List<Session> sessions = shard.sessions.getAll().stream()
+                .filter(session -> session.getStore() > page.getAfter())
+                .toList();
+        sessions.stream().limit(page.getLimit()).forEach(session -> result.addSessions(session.toView()));
+        if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
+            result.setNext(sessions.get(page.getLimit() - 1).getStore());
+        }
+    }
+
+    private void listParkedAccounts(Page page) {
+        BitSet parked = shard.accounts.getParkedIndexes();
+        int firstIndex = Math.clamp(page.getAfter(), 0, table.getBalanceCount());
+        LongStream indexes =
+                LongStream.iterate(parked.nextSetBit(firstIndex), i -> i >= 0, i -> parked.nextSetBit((int) i + 1));
+        listSparseIndexes(page, indexes, index -> addBalance(table.getBalance(index)));
+    }
+
+    private void listOvercommittedItems(Page page) {
+        LongStream indexes = shard.watchedKeys
+                .getAll()
+                .longStream()
+                .mapToObj(table::get)
+                .filter(escrow -> escrow instanceof Item && escrow.isOvercommitted())
+                .mapToLong(escrow -> ((Item) escrow).getIndex())
+                .filter(index -> index >= page.getAfter());
+        listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
+    }
+
+    private void listSkus(Page page) {
+        int firstIndex = Math.clamp(page.getAfter(), 0, table.getItemCount());
+        result.setCatalogPage(shard.catalog.createPage(firstIndex, endPage(page, firstIndex, table.getItemCount())));
+    }
+
+    private void listStoreSlices(StorePage storePage) {
+        Session session = shard.sessions.find(storePage.getStore());
+        if (session == null) {
+            return;
+        }
+        listIndexes(storePage.getPage(), table.getItemCount(), index -> {
+            Item item = table.getItem(index);
+            if (item.getHeld(session) > 0) {
+                result.getStoreSlicesBuilder().addKeys(item.getKey()).addQuantities(item.getHeld(session));
+            }
+        });
+    }
+
+    /** The cursor is a record id. */
+    private <T> List<T> getRecordPage(Page page, List<T> records) {
+        int firstIndex = Math.clamp(shard.records.getIndexAfter(page.getAfter()), 0, records.size());
+        int endIndex = endPage(page, firstIndex, records.size());
+        if (result.hasNext()) {
+            result.setNext(shard.records.getId(endIndex - 1));
+        }
+        return records.subList(firstIndex, endIndex);
+    }
+
+    /** The cursor is the first index of the page. */
+    private void listIndexes(Page page, int count, IntConsumer consumer) {
+        int firstIndex = Math.clamp(page.getAfter(), 0, count);
+        int endIndex = endPage(page, firstIndex, count);
+        for (int index = firstIndex; index < endIndex; index++) {
+            consumer.accept(index);
+        }
+    }
+
+    private void listSparseIndexes(Page page, LongStream indexes, IntConsumer consumer) {
+        long[] found = indexes.limit(page.getLimit() + 1L).toArray();
+        for (int i = 0; i < Math.min(found.length, page.getLimit()); i++) {
+            consumer.accept((int) found[i]);
+        }
+        if (found.length > page.getLimit()) {
+            result.setNext(found[page.getLimit()]);
+        }
+    }
+
+    /** Returns the end index of the page, and makes it the next cursor unless the page is the last. */
+    private int endPage(Page page, int firstIndex, int count) {
+        int endIndex = Math.clamp((long) firstIndex + page.getLimit(), firstIndex, count);
+        if (endIndex < count) {
+            result.setNext(endIndex);
+        }
+        return endIndex;
+    }
+
+    private void addItem(Item item) {
+        ItemLabel label = shard.catalog.getLabel(item);
+        result.addItems(ItemView.newBuilder()
+                .setKey(item.getKey())
+                .setSku(label.getSku())
+                .setName(label.getName())
+                .setUnit(label.getUnit())
+                .setBalance(item.getBalance())
+                .setSold(item.getSold())
+                .setHeld(item.getTotalHeld())
+                .setCompensated(item.getCompensated())
+                .setOversellLimit(item.getOversellLimit())
+                .setBlocked(shard.catalog.isBlocked(item.getKey()))
+                .setImported(item.getImported())
+                .setAdjusted(item.getAdjusted()));
+    }
+
+    private void addItemWithSlices(Item item) {
+        addItem(item);
+        for (Session session : shard.sessions.getAll()) {
+            result.addSlices(SliceView.newBuilder()
+                    .setStore(session.getStore())
+                    .setHeld(item.getHeld(session))
+                    .setMode(session.getMode())
+                    .setHasAppliedDirectives(
+                            session.getDirectives().getPending().isEmpty()));
+        }
+    }
+
+    private void addBalance(Escrow escrow) {
+        result.addBalances(BalanceView.newBuilder()
+                .setKey(escrow.getKey())
+                .setBalance(escrow.getBalance())
+                .setHeld(escrow.getTotalHeld())
+                .setImported(escrow.getImported())
+                .setIsParked(escrow.hasFlag(Escrow.Flag.PARKED)));
+    }
+
+    private LedgerSummary createSummary() {
+        long overcommittedKeyCount = shard.watchedKeys
+                .getAll()
+                .longStream()
+                .filter(key -> table.get(key).isOvercommitted())
+                .count();
+        return LedgerSummary.newBuilder()
+                .setSettings(shard.settings.getValues())
+                .setItemCount(table.getItemCount())
+                .setAccountCount(table.getBalanceCount())
+                .setCompensationCount(shard.records.getCompensations().size())
+                .setOvercommittedKeyCount((int) overcommittedKeyCount)
+                .setPendingActionCount(shard.records.getPendingActions().size())
+                .setMergedEntryCount(shard.workCounts.mergedEntryCount)
+                .setBorrowCount(shard.workCounts.borrowCount)
+                .setGrantCount(shard.workCounts.grantCount)
+                .setRecallCount(shard.workCounts.recallCount)
+                .setStateSizeBytes(table.getSizeBytes())
+                .build();
+    }
+}

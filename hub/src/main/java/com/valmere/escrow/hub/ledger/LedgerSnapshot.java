@@ -1,0 +1,49 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.replication.Snapshot;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** A shard at one index. The format is the version, the table's pages, then a length-prefixed {@link LedgerImage}. */
+final class LedgerSnapshot implements Snapshot {
+    private static final int FORMAT_VERSION = 1;
+
+    private final EscrowTable table;
+    private final EscrowTable frozenTable;
+    private final LedgerImage image;
+
+    LedgerSnapshot(Shard shard) {
+        table = shard.table;
+        frozenTable = table.freeze();
+        image = shard.toImage();
+    }
+
+    /** Fills {@code shard}, which must be new. */
+    static void restore(Shard shard, InputStream input) throws IOException {
+        DataInputStream data = new DataInputStream(input);
+        int version = data.readInt();
+        if (version != FORMAT_VERSION) {
+            throw new IOException("the ledger snapshot has version " + version + ", expected " + FORMAT_VERSION);
+        }
+        shard.table.readFrom(data);
+        shard.restoreFrom(LedgerImage.parseDelimitedFrom(data));
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+        DataOutputStream data = new DataOutputStream(output);
+        data.writeInt(FORMAT_VERSION);
+        frozenTable.writeTo(data);
+        image.writeDelimitedTo(data);
+    }
+
+    @Override
+    public void close() {
+        table.releaseFrozenCopy();
+    }
+}

@@ -1,0 +1,162 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.Report;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.List;
+
+/**
+ * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
+ * cursor: that is the whole idempotence argument.
+ */
+record ReportMerger(
+        EscrowTable table,
+        Sessions sessions,
+        SessionCommands sessionCommands,
+        Accounts accounts,
+        Catalog catalog,
+        Grants grants,
+        Borrows borrows,
+        Settlement settlement,
+        WatchedKeys watchedKeys,
+        Records records,
+        LedgerClock clock,
+        WorkCounts workCounts) {
+
+    /** Returns false for a report that {@link #merge} would ignore, and for a mere renewal. */
+    boolean changesState(Report report) {
+        Session session = sessions.find(report.getStore());
+        return session != null
+                && isAcceptable(report, session)
+                && (report.getEndPosition() != report.getStartPosition()
+                        || (!report.getIsPartial() && !isRenewal(report, session)));
+    }
+
+    CommandResult.Builder merge(Report report) {
+        Session session = sessions.find(report.getStore());
+        if (session == null) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (!changesState(report)) {
+            return Results.ofOk();
+        }
+        String defect = ReportValidator.findDefect(report, session, table);
+        if (!defect.isEmpty()) {
+            return Results.ofConflict(defect);
+        }
+        session.stageReport(report);
+        if (!report.getIsPartial()) {
+            mergeStagedReports(session, report);
+        }
+        return Results.ofOk();
+    }
+
+    private static boolean isAcceptable(Report report, Session session) {
+        return startsAtCursor(report, session) && (report.getIsPartial() || isUnfenced(report, session));
+    }
+
+    private static boolean startsAtCursor(Report report, Session session) {
+        return report.getStartPosition() == session.getCursor();
+    }
+
+    private static boolean isUnfenced(Report report, Session session) {
+        return report.getEpoch() > session.getEpoch() || (report.getEpoch() == session.getEpoch() && session.isLive());
+    }
+
+    private static boolean isRenewal(Report report, Session session) {
+        return report.getEpoch() == session.getEpoch()
+                && session.getCursor() == session.getMergedPosition()
+                && report.getAppliedDirective() <= session.getDirectives().getAppliedNumber()
+                && report.getBorrowsCount() == 0;
+    }
+
+    private void mergeStagedReports(Session session, Report lastReport) {
+        List<Report> reports = session.takeStagedReports();
+        boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
+        sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective());
+        if (isNewEpoch) {
+            sessionCommands.fence(session, lastReport.getEpoch());
+        }
+
+        LongSortedSet claimedKeys = new LongAVLTreeSet();
+        for (Report report : reports) {
+            KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, claimedKeys));
+            workCounts.mergedEntryCount += report.getSums().getKeyDeltasCount();
+        }
+        if (isNewEpoch) {
+            watchedKeys.touchHeldBy(session);
+            claimedKeys.addAll(watchedKeys.getTouched());
+            sessionCommands.sendFenceDirectives(session, lastReport.getCatalogSize());
+        }
+        claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
+
+        for (Report report : reports) {
+            // A long cut touches far more accounts than items, and they can wait for their next purchase.
+            boolean refillsAccounts = reports.size() == 1;
+            KeySumsReader.forEach(report.getSums(), sum -> followUp(session, sum, refillsAccounts));
+            report.getIntentsList().forEach(intent -> accounts.decide(intent, session));
+            report.getSupplierChargesList()
+                    .forEach(charge -> records.addAction(ExternalAction.newBuilder()
+                            .setStore(session.getStore())
+                            .setSupplierCharge(charge)));
+        }
+        lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
+        sessions.touch(session);
+    }
+
+    /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
+    private void applySum(Session session, KeySum sum, LongSortedSet overdrawnKeys) {
+        Escrow escrow = accounts.getOrPark(sum.key);
+        long heldChange = sum.retained - sum.spent - sum.released;
+        // A store can spend more than its record only after a forced retirement. That is an overdraft too.
+        boolean isOverdrawn =
+                sum.overdraft > 0 || (sum.spent > 0 && sum.spent > escrow.getHeld(session) + sum.retained);
+        if (heldChange != 0) {
+            session.addHeld(escrow, heldChange);
+        }
+        accounts.addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
+        if (escrow instanceof Item item) {
+            long sold = sum.spent + sum.overdraft - sum.unsold;
+            item.addSold(sold);
+            if (sold > 0) {
+                item.getDemand().addSales(session, sold, clock.getElapsedMs());
+            }
+        }
+        if (isOverdrawn && escrow.getPool() < 0) {
+            overdrawnKeys.add(sum.key);
+        }
+        watchedKeys.touchIfNeeded(escrow);
+    }
+
+    private void followUp(Session session, KeySum sum, boolean refillsAccounts) {
+        if (session.hasOpenClaims()) {
+            settlement.addSpending(sum.key, session, Quantities.add(sum.spent, sum.overdraft));
+        }
+        // A release alone is no use of the key: a refill would undo the recall.
+        boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
+        if (isUsed && (refillsAccounts || Keys.isItem(sum.key))) {
+            grants.refill(table.get(sum.key), session);
+        }
+    }
+
+    private void addBorrow(Session session, Borrow borrow) {
+        workCounts.borrowCount++;
+        Escrow escrow = table.find(borrow.getKey());
+        if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED) || catalog.isBlocked(borrow.getKey())) {
+            session.getDirectives().addDenial(borrow.getKey(), 0);
+        } else if (borrow.getQuantity() > 0) {
+            borrows.add(borrow.getKey(), session, borrow.getQuantity());
+            watchedKeys.touch(escrow);
+        }
+    }
+}

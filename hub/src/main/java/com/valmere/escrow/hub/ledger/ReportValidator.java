@@ -1,0 +1,70 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.Report;
+import java.util.function.Consumer;
+
+/** Checks a report before it changes anything, so that a faulty store cannot halt or corrupt a shard. */
+final class ReportValidator implements Consumer<KeySum> {
+    private final EscrowTable table;
+    private String defect = "";
+
+    private ReportValidator(EscrowTable table) {
+        this.table = table;
+    }
+
+    /** Returns what is wrong with {@code report}, or the empty string. */
+    static String findDefect(Report report, Session session, EscrowTable table) {
+        ReportValidator validator = new ReportValidator(table);
+        validator.check(report, session);
+        return validator.defect;
+    }
+
+    private void check(Report report, Session session) {
+        require(report.getEndPosition() >= report.getStartPosition(), "end_position", report.getEndPosition());
+        require(
+                report.getAppliedDirective() <= session.getDirectives().getLastNumber(),
+                "applied_directive",
+                report.getAppliedDirective());
+        require(
+                report.getCatalogSize() >= 0 && report.getCatalogSize() <= table.getItemCount(),
+                "catalog_size",
+                report.getCatalogSize());
+        for (Intent intent : report.getIntentsList()) {
+            require(table.isValidKey(intent.getKey()) && !Keys.isItem(intent.getKey()), "intent key", intent.getKey());
+            requireQuantity("intent amount", intent.getAmount());
+        }
+        for (Borrow borrow : report.getBorrowsList()) {
+            require(table.isValidKey(borrow.getKey()), "borrow key", borrow.getKey());
+            requireQuantity("borrow quantity", borrow.getQuantity());
+        }
+        if (KeySumsReader.isWellFormed(report.getSums())) {
+            KeySumsReader.forEach(report.getSums(), this);
+        } else {
+            require(false, "column length", report.getSums().getKeyDeltasCount());
+        }
+    }
+
+    @Override
+    public void accept(KeySum sum) {
+        require(table.isValidKey(sum.key), "key", sum.key);
+        requireQuantity("sum", sum.spent | sum.credited | sum.retained | sum.released | sum.overdraft | sum.unsold);
+        require(sum.retained <= sum.credited, "retained", sum.retained);
+    }
+
+    private void requireQuantity(String field, long quantity) {
+        require(quantity >= 0 && quantity < Quantities.LIMIT, field, quantity);
+    }
+
+    private void require(boolean isValid, String field, long value) {
+        if (!isValid && defect.isEmpty()) {
+            defect = "the report has an invalid " + field + ": " + value;
+        }
+    }
+}

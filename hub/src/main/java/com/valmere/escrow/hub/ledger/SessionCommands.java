@@ -1,0 +1,144 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.PendingDirective;
+import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.Retirement;
+
+/** A session's life: opening, acknowledging directives, the fence, expiry and retirement. */
+record SessionCommands(
+        EscrowTable table, Sessions sessions, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
+
+    /** The store gets the catalog and its slices when it first connects. */
+    CommandResult.Builder openStore(int store) {
+        if (store < 1 || store > Limits.MAX_STORE_COUNT) {
+            return Results.ofConflict("store must be 1 to " + Limits.MAX_STORE_COUNT + ", got " + store);
+        }
+        Session session = sessions.find(store);
+        if (session == null) {
+            sessions.add(store);
+            return Results.of(CommandResult.Status.STATUS_CREATED);
+        }
+        return session.isRetiring()
+                ? Results.ofConflict("store " + store + " was retired, and a number is never used again")
+                : Results.ofOk();
+    }
+
+    void acknowledgeDirectives(Session session, long appliedDirective) {
+        for (Directive directive : session.getDirectives().acknowledge(appliedDirective)) {
+            // A recall that released nothing is in no sum, but borrowers and claims wait for it.
+            for (long key : directive.getRecall().getKeysList()) {
+                Escrow escrow = table.get(key);
+                if (escrow.hasFlag(Escrow.Flag.WATCHED)) {
+                    watchedKeys.touch(escrow);
+                }
+            }
+            if (directive.hasRetirement()) {
+                session.finishRetirement();
+            }
+        }
+    }
+
+    /** Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. */
+    void fence(Session session, long epoch) {
+        session.beginEpoch(epoch);
+        sessions.notifyStore(session.getStore());
+        for (PendingDirective pending : session.getDirectives().cancelAll()) {
+            Directive directive = pending.getDirective();
+            cancelGrant(session, directive.getGrant());
+            for (int i = 0; i < pending.getCatalogPageSize(); i++) {
+                Item item = table.getItem(directive.getCatalogPage().getFirstIndex() + i);
+                item.cancelInitialShare(session);
+                watchedKeys.touchIfNeeded(item);
+            }
+            if (directive.hasDecision()) {
+                session.getDirectives().add(directive.toBuilder());
+            }
+        }
+    }
+
+    /** Sends what a store must apply before it counts as connected. */
+    void sendFenceDirectives(Session session, int storeCatalogSize) {
+        if (session.isRetiring()) {
+            sendRetirement(session);
+        } else {
+            catalog.catchUp(session, storeCatalogSize);
+        }
+        session.markFenceDirectives();
+    }
+
+    CommandResult.Builder expireSession(SessionEpoch command) {
+        Session session = sessions.find(command.getStore());
+        if (session != null && session.getEpoch() == command.getEpoch() && session.isLive()) {
+            expire(session);
+        }
+        return Results.ofOk();
+    }
+
+    CommandResult.Builder allowReclaim(SessionEpoch command) {
+        Session session = sessions.find(command.getStore());
+        if (session != null && session.getEpoch() == command.getEpoch() && !session.isLive()) {
+            session.allowReclaim();
+            watchedKeys.touchHeldBy(session);
+        }
+        return Results.ofOk();
+    }
+
+    CommandResult.Builder retireStore(RetireStore command) {
+        Session session = sessions.find(command.getStore());
+        if (session == null) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (!session.isRetiring()) {
+            sessions.beginRetirement(session);
+            if (session.isLive()) {
+                sendRetirement(session);
+            }
+        }
+        if (command.getIsForced() && !session.isRetired()) {
+            expire(session);
+            dropSlices(session);
+            session.finishRetirement();
+        }
+        return Results.ofOk();
+    }
+
+    private void expire(Session session) {
+        session.expire(clock.getElapsedMs());
+        sessions.notifyStore(session.getStore());
+        watchedKeys.touchHeldBy(session);
+    }
+
+    private void cancelGrant(Session session, KeyQuantities grant) {
+        for (int i = 0; i < grant.getKeysCount(); i++) {
+            Escrow escrow = table.get(grant.getKeys(i));
+            session.addHeld(escrow, -grant.getQuantities(i));
+            watchedKeys.touchIfNeeded(escrow);
+        }
+    }
+
+    private void dropSlices(Session session) {
+        for (int index = 0; index < table.getItemCount(); index++) {
+            table.getItem(index).cancelInitialShare(session);
+            dropSlice(session, table.getItem(index));
+        }
+        for (int index = 0; index < table.getBalanceCount(); index++) {
+            dropSlice(session, table.getBalance(index));
+        }
+    }
+
+    private static void dropSlice(Session session, Escrow escrow) {
+        session.addHeld(escrow, -escrow.getHeld(session));
+    }
+
+    private static void sendRetirement(Session session) {
+        session.getDirectives().add(Directive.newBuilder().setRetirement(Retirement.getDefaultInstance()));
+    }
+}

@@ -1,0 +1,128 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.SessionImage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every store's session, in store order. */
+final class Sessions {
+    private final LedgerClock clock;
+    private final List<Session> sessions = new ArrayList<>();
+    private @Nullable Session[] sessionByStore = new Session[0];
+    private int openStoreCount;
+
+    /** Stores whose session the current command changed. */
+    private final BitSet touchedStores = new BitSet();
+
+    /** Stores that should get a reply. Only the leader drains the set; no command reads it. */
+    private final BitSet updatedStores = new BitSet();
+
+    Sessions(LedgerClock clock) {
+        this.clock = clock;
+    }
+
+    Session add(int store) {
+        Session session = new Session(store, new DirectiveQueue(clock, () -> notifyStore(store)));
+        if (store >= sessionByStore.length) {
+            sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
+        }
+        sessionByStore[store] = session;
+        sessions.add(
+                -1 - Collections.binarySearch(sessions, session, Comparator.comparingInt(Session::getStore)), session);
+        openStoreCount++;
+        return session;
+    }
+
+    @Nullable
+    Session find(int store) {
+        return store > 0 && store < sessionByStore.length ? sessionByStore[store] : null;
+    }
+
+    Session get(int store) {
+        Session session = find(store);
+        if (session == null) {
+            throw new IllegalStateException("store " + store + " has no session");
+        }
+        return session;
+    }
+
+    List<Session> getAll() {
+        return sessions;
+    }
+
+    /** Returns the number of stores that are not retiring, and at least 1, since it is a divisor. */
+    int getOpenStoreCount() {
+        return Math.max(1, openStoreCount);
+    }
+
+    void beginRetirement(Session session) {
+        session.beginRetirement();
+        openStoreCount--;
+    }
+
+    List<Session> getGrantees() {
+        return sessions.stream().filter(Session::acceptsGrants).toList();
+    }
+
+    /** Returns the sessions with a nonzero slice of {@code escrow}. */
+    List<Session> getHolders(Escrow escrow) {
+        List<Session> holders = new ArrayList<>();
+        if (escrow.getTotalHeld() == 0) {
+            return holders;
+        }
+        if (escrow.hasImplicitSlices()) {
+            holders.addAll(sessions);
+        } else {
+            escrow.forEachCellStore(store -> holders.add(get(store)));
+        }
+        holders.removeIf(session -> escrow.getHeld(session) == 0);
+        return holders;
+    }
+
+    /** Has {@link #finishCommand} look at the session. */
+    void touch(Session session) {
+        touchedStores.set(session.getStore());
+    }
+
+    void notifyStore(int store) {
+        touchedStores.set(store);
+        updatedStores.set(store);
+    }
+
+    /** Numbers the directives that the command left open, and ends each recovery that it settled. */
+    void finishCommand() {
+        for (int store = touchedStores.nextSetBit(0); store >= 0; store = touchedStores.nextSetBit(store + 1)) {
+            Session session = get(store);
+            session.getDirectives().closeDirective();
+            if (session.finishRecoveryIfSettled()) {
+                updatedStores.set(store);
+            }
+        }
+        touchedStores.clear();
+    }
+
+    int[] drainUpdatedStores() {
+        int[] stores = updatedStores.stream().toArray();
+        updatedStores.clear();
+        return stores;
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        sessions.forEach(session -> image.addSessions(session.toImage()));
+    }
+
+    void restoreFrom(LedgerImage image) {
+        for (SessionImage sessionImage : image.getSessionsList()) {
+            Session session = add(sessionImage.getView().getStore());
+            session.restore(sessionImage);
+            openStoreCount -= session.isRetiring() ? 1 : 0;
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerImage;
+
+/** One shard's replicated state: its parts, and the order in which a command runs through them. */
+final class Shard {
+    final LedgerClock clock = new LedgerClock();
+    final Settings settings = new Settings();
+    final WorkCounts workCounts = new WorkCounts();
+    final Sessions sessions = new Sessions(clock);
+    final EscrowTable table;
+    final WatchedKeys watchedKeys;
+    final Records records;
+    final Catalog catalog;
+    final Accounts accounts;
+    final ReportMerger reportMerger;
+
+    private final SoldOutMarkers soldOutMarkers;
+    private final Borrows borrows;
+    private final Settlement settlement;
+    private final Adjustments adjustments;
+    private final ItemCommands itemCommands;
+    private final SessionCommands sessionCommands;
+
+    Shard(int shard, int shardCount) {
+        table = new EscrowTable(shard, shardCount);
+        watchedKeys = new WatchedKeys(table);
+        records = new Records(shard, shardCount, clock, settings);
+        AllocationPolicy policy = new AllocationPolicy(sessions, clock, shardCount);
+        Grants grants = new Grants(sessions, policy, clock, settings, workCounts);
+        catalog = new Catalog(table, sessions, grants, policy);
+        accounts = new Accounts(table, sessions, grants, watchedKeys, records, clock, settings);
+        soldOutMarkers = new SoldOutMarkers(sessions, grants);
+        borrows = new Borrows(sessions, grants, policy, soldOutMarkers, clock);
+        settlement = new Settlement(sessions, grants, catalog, records);
+        adjustments = new Adjustments(catalog, grants, watchedKeys, records, clock);
+        itemCommands = new ItemCommands(table, catalog, sessions, grants, watchedKeys, records, clock);
+        sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
+        reportMerger = new ReportMerger(
+                table,
+                sessions,
+                sessionCommands,
+                accounts,
+                catalog,
+                grants,
+                borrows,
+                settlement,
+                watchedKeys,
+                records,
+                clock,
+                workCounts);
+    }
+
+    CommandResult apply(long index, LedgerCommand command) {
+        clock.advance(index, command.getTimeMs());
+        CommandResult.Builder result = dispatch(command);
+        watchedKeys.reviewTouched(this::reviewKey);
+        sessions.finishCommand();
+        return result.setLedgerIndex(index).build();
+    }
+
+    boolean needsTick() {
+        return !borrows.getKeys().isEmpty() || !adjustments.getWaitingKeys().isEmpty();
+    }
+
+    private CommandResult.Builder dispatch(LedgerCommand command) {
+        return switch (command.getKindCase()) {
+            case MERGE_REPORT -> reportMerger.merge(command.getMergeReport());
+            case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());
+            case ALLOW_RECLAIM -> sessionCommands.allowReclaim(command.getAllowReclaim());
+            case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
+            case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore());
+            case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
+            case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand());
+            case PUT_ITEM -> itemCommands.putItem(command.getPutItem());
+            case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
+            case ADJUST_ITEM -> adjustments.adjust(command.getAdjustItem());
+            case UPDATE_ACTION -> records.updateAction(command.getUpdateAction());
+            case UPDATE_SETTINGS -> {
+                settings.update(command.getUpdateSettings());
+                watchedKeys.getAll().forEach(this::touchKey);
+                yield Results.ofOk();
+            }
+            case TICK -> {
+                clock.tick();
+                borrows.getKeys().forEach(this::touchKey);
+                adjustments.getWaitingKeys().forEach(this::touchKey);
+                yield Results.ofOk();
+            }
+            // Skipping a newer release's command would make this replica diverge.
+            case KIND_NOT_SET -> throw new IllegalStateException("unknown ledger command; upgrade this node");
+        };
+    }
+
+    /** Advances everything that waits on a key, and returns whether the key must stay watched. */
+    private boolean reviewKey(Escrow escrow) {
+        long key = escrow.getKey();
+        settlement.settle(escrow);
+        adjustments.advanceRemovals(escrow);
+        boolean hasRemoval = adjustments.getWaitingKeys().contains(key);
+        soldOutMarkers.liftIfObtainable(escrow);
+        borrows.serve(escrow, !hasRemoval);
+        return hasRemoval
+                || escrow.isOvercommitted()
+                || settlement.hasClaims(key)
+                || soldOutMarkers.contains(key)
+                || borrows.getKeys().contains(key);
+    }
+
+    private void touchKey(long key) {
+        watchedKeys.touch(table.get(key));
+    }
+
+    /** Returns all state but the table. It shares only immutable messages with this shard. */
+    LedgerImage toImage() {
+        LedgerImage.Builder image =
+                LedgerImage.newBuilder().setClock(clock.toImage()).setSettings(settings.getValues());
+        workCounts.saveTo(image);
+        sessions.saveTo(image);
+        catalog.saveTo(image);
+        watchedKeys.saveTo(image);
+        records.saveTo(image);
+        soldOutMarkers.saveTo(image);
+        borrows.saveTo(image);
+        settlement.saveTo(image);
+        adjustments.saveTo(image);
+        return image.build();
+    }
+
+    /** Restores a new shard, after its table. */
+    void restoreFrom(LedgerImage image) {
+        clock.restore(image.getClock());
+        settings.update(image.getSettings());
+        workCounts.restoreFrom(image);
+        sessions.restoreFrom(image);
+        catalog.restoreFrom(image);
+        watchedKeys.restoreFrom(image);
+        records.restoreFrom(image);
+        soldOutMarkers.restoreFrom(image);
+        borrows.restoreFrom(image);
+        settlement.restoreFrom(image);
+        adjustments.restoreFrom(image);
+        accounts.indexParkedAccounts();
+    }
+}

@@ -1,0 +1,130 @@
+package com.valmere.escrow.hub.ledger.table;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.IntConsumer;
+
+/**
+ * One small hash table per key, from store to that store's slice and demand, all in one {@link PagedLongs}.
+ *
+ * <p>A table is named by a long that its key's row holds: address, cell count and log2 of the capacity; 0 is the
+ * empty table. A cell is two longs: the store with its demand as a float, then the slice. Cells are never removed.
+ */
+final class Cells {
+    static final int ABSENT = -1;
+
+    private static final int CELL_SIZE = 2;
+    private static final int SIZE_CLASS_COUNT = 18;
+    private static final int MAX_FULL_CAPACITY = 4;
+
+    /** Its first longs are the heads of the free lists, one per capacity. */
+    private final PagedLongs memory;
+
+    Cells(PagedLongs memory) {
+        this.memory = memory;
+    }
+
+    /** Returns the address of the store's cell, or {@link #ABSENT}. */
+    int find(long table, int store) {
+        int cell = probe(table, store);
+        return cell != ABSENT && getStore(cell) == store ? cell : ABSENT;
+    }
+
+    /** Adds a zero cell for a store that has none, and returns the table's new name. */
+    long insert(long table, int store) {
+        int capacity = getCapacity(table);
+        boolean isFull = getCount(table) >= (capacity <= MAX_FULL_CAPACITY ? capacity : capacity - capacity / 4);
+        long result = isFull ? grow(table) : table;
+        int cell = probe(result, store);
+        memory.set(cell, (long) store << 32);
+        return result + (1 << 8);
+    }
+
+    void forEach(long table, IntConsumer cellConsumer) {
+        for (int slot = 0; slot < getCapacity(table); slot++) {
+            int cell = getAddress(table) + slot * CELL_SIZE;
+            if (getStore(cell) != 0) {
+                cellConsumer.accept(cell);
+            }
+        }
+    }
+
+    static int getCount(long table) {
+        return (int) table >>> 8;
+    }
+
+    int getStore(int cell) {
+        return (int) (memory.get(cell) >>> 32);
+    }
+
+    float getDemand(int cell) {
+        return Float.intBitsToFloat((int) memory.get(cell));
+    }
+
+    void setDemand(int cell, double demand) {
+        memory.set(cell, (long) getStore(cell) << 32 | Integer.toUnsignedLong(Float.floatToIntBits((float) demand)));
+    }
+
+    long getHeld(int cell) {
+        return memory.get(cell + 1);
+    }
+
+    void setHeld(int cell, long held) {
+        memory.set(cell + 1, held);
+    }
+
+    /** Returns the store's cell, else the free cell where it belongs, else {@link #ABSENT}. */
+    private int probe(long table, int store) {
+        int capacity = getCapacity(table);
+        int firstSlot = HashCommon.mix(store);
+        for (int step = 0; step < capacity; step++) {
+            int cell = getAddress(table) + ((firstSlot + step) & (capacity - 1)) * CELL_SIZE;
+            int occupant = getStore(cell);
+            if (occupant == store || occupant == 0) {
+                return cell;
+            }
+        }
+        return ABSENT;
+    }
+
+    private long grow(long table) {
+        int sizeClass = table == 0 ? 0 : getSizeClass(table) + 1;
+        long grown = (long) allocate(sizeClass) << 32 | (long) getCount(table) << 8 | sizeClass;
+        forEach(table, cell -> {
+            int target = probe(grown, getStore(cell));
+            memory.set(target, memory.get(cell));
+            setHeld(target, getHeld(cell));
+            memory.set(cell, 0);
+            setHeld(cell, 0);
+        });
+        if (table != 0) {
+            memory.set(getAddress(table), memory.get(getSizeClass(table)));
+            memory.set(getSizeClass(table), getAddress(table));
+        }
+        return grown;
+    }
+
+    private int allocate(int sizeClass) {
+        if (memory.getSize() == 0) {
+            memory.append(SIZE_CLASS_COUNT);
+        }
+        int address = (int) memory.get(sizeClass);
+        if (address == 0) {
+            return memory.append(CELL_SIZE << sizeClass);
+        }
+        memory.set(sizeClass, memory.get(address));
+        memory.set(address, 0);
+        return address;
+    }
+
+    private static int getAddress(long table) {
+        return (int) (table >>> 32);
+    }
+
+    private static int getSizeClass(long table) {
+        return (int) (table & 0xFF);
+    }
+
+    private static int getCapacity(long table) {
+        return table == 0 ? 0 : 1 << getSizeClass(table);
+    }
+}

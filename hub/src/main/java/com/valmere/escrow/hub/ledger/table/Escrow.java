@@ -1,0 +1,200 @@
+package com.valmere.escrow.hub.ledger.table;
+
+import com.valmere.escrow.protocol.Keys;
+import java.util.function.IntConsumer;
+
+/**
+ * One key's balance and slices: an item's stock, an account's points or a gift card's money.
+ *
+ * <p>An instance is a short-lived view of a row of an {@link EscrowTable}. It enforces no protocol rule.
+ */
+public sealed class Escrow permits Item {
+    static final int KEY = 0;
+    private static final int BALANCE = 1;
+    private static final int DEBT = 2;
+    private static final int TOTAL_HELD = 3;
+    private static final int PEAK_BALANCE = 4;
+    private static final int PEAK_TIME_AND_FLAGS = 5;
+    private static final int IMPORTED = 6;
+    static final int CELL_TABLE = 7;
+
+    /** In longs: one cache line. */
+    static final int ROW_SIZE = 8;
+
+    private static final int FLAG_BIT_COUNT = 8;
+    private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
+
+    /** A boolean property of a key. The bits are part of the snapshot format. */
+    public enum Flag {
+        /** Points were earned on an account that was never imported or signed up. */
+        PARKED(1),
+        /** An import row was applied, so another changes nothing. */
+        IMPORTED(2),
+        /** The key is in the shard's set of watched keys. */
+        WATCHED(4),
+        /** An operator split the item evenly, so only a borrow recalls its slices. */
+        PINNED(8);
+
+        private final int bit;
+
+        Flag(int bit) {
+            this.bit = bit;
+        }
+    }
+
+    final Cells cells;
+    private final PagedLongs rows;
+    private final int address;
+
+    Escrow(PagedLongs rows, int address, Cells cells) {
+        this.rows = rows;
+        this.address = address;
+        this.cells = cells;
+    }
+
+    public long getKey() {
+        return get(KEY);
+    }
+
+    public boolean isAccount() {
+        return Keys.isAccount(getKey());
+    }
+
+    /** Returns the merged total, which is negative after an overrun. */
+    public long getBalance() {
+        return get(BALANCE);
+    }
+
+    public void addBalance(long quantity, long nowMs) {
+        long oldBalance = getBalance();
+        long balance = Quantities.add(oldBalance, quantity);
+        set(BALANCE, balance);
+        long timeAndFlags = get(PEAK_TIME_AND_FLAGS);
+        if (balance >= getPeakBalance() || nowMs - (timeAndFlags >>> FLAG_BIT_COUNT) > PEAK_WINDOW_MS) {
+            set(PEAK_BALANCE, Math.max(0, Math.max(oldBalance, balance)));
+            set(PEAK_TIME_AND_FLAGS, nowMs << FLAG_BIT_COUNT | (timeAndFlags & ((1 << FLAG_BIT_COUNT) - 1)));
+        }
+    }
+
+    /** Returns the highest balance of about the last week. */
+    public long getPeakBalance() {
+        return get(PEAK_BALANCE);
+    }
+
+    /** Returns how far the sum of all slices may exceed the balance. */
+    public long getOversellLimit() {
+        return isAccount() ? getPeakBalance() : 0;
+    }
+
+    /** Returns the part of a negative balance that has a compensation. */
+    public long getDebt() {
+        return get(DEBT);
+    }
+
+    public void setDebt(long debt) {
+        set(DEBT, debt);
+    }
+
+    /** Returns the part of a negative balance that has no compensation yet. */
+    public long getOverrun() {
+        return Math.max(0, -getBalance() - getDebt());
+    }
+
+    public long getImported() {
+        return get(IMPORTED);
+    }
+
+    public void setImported(long quantity) {
+        set(IMPORTED, quantity);
+        setFlag(Flag.IMPORTED, true);
+    }
+
+    public boolean hasFlag(Flag flag) {
+        return (get(PEAK_TIME_AND_FLAGS) & flag.bit) != 0;
+    }
+
+    public void setFlag(Flag flag, boolean value) {
+        set(PEAK_TIME_AND_FLAGS, (get(PEAK_TIME_AND_FLAGS) & ~flag.bit) | (value ? flag.bit : 0));
+    }
+
+    /** Returns the sum of all slices, grants in flight included. */
+    public long getTotalHeld() {
+        return get(TOTAL_HELD);
+    }
+
+    /** Returns the balance less all slices, which is negative after a reclaim or an overrun. */
+    public long getPool() {
+        return getBalance() - getTotalHeld();
+    }
+
+    /** Returns whether some slice is not backed by the balance. */
+    public boolean isOvercommitted() {
+        return getTotalHeld() > Math.max(0, getBalance());
+    }
+
+    public long getHeld(Holder holder) {
+        int cell = findCell(holder);
+        return cell == Cells.ABSENT ? getImplicitHeld(holder) : cells.getHeld(cell);
+    }
+
+    public void setHeld(Holder holder, long held) {
+        if (held < 0) {
+            throw new IllegalArgumentException("key " + getKey() + ", store " + holder.getStore() + ": held " + held);
+        }
+        int cell = getOrAddCell(holder);
+        addTotalHeld(held - cells.getHeld(cell));
+        cells.setHeld(cell, held);
+    }
+
+    /** Returns whether the store has ever had an explicit slice or demand. */
+    public boolean hasCell(Holder holder) {
+        return findCell(holder) != Cells.ABSENT;
+    }
+
+    public int getCellCount() {
+        return Cells.getCount(get(CELL_TABLE));
+    }
+
+    /** Returns whether a store without a cell may hold a slice, which {@link #forEachCellStore} would then miss. */
+    public boolean hasImplicitSlices() {
+        return false;
+    }
+
+    public void forEachCellStore(IntConsumer storeConsumer) {
+        cells.forEach(get(CELL_TABLE), cell -> storeConsumer.accept(cells.getStore(cell)));
+    }
+
+    long getImplicitHeld(Holder holder) {
+        return 0;
+    }
+
+    final void addTotalHeld(long quantity) {
+        add(TOTAL_HELD, quantity);
+    }
+
+    final int findCell(Holder holder) {
+        return cells.find(get(CELL_TABLE), holder.getStore());
+    }
+
+    final int getOrAddCell(Holder holder) {
+        int cell = findCell(holder);
+        if (cell == Cells.ABSENT) {
+            set(CELL_TABLE, cells.insert(get(CELL_TABLE), holder.getStore()));
+            cell = findCell(holder);
+            cells.setHeld(cell, getImplicitHeld(holder));
+        }
+        return cell;
+    }
+
+    final long get(int field) {
+        return rows.get(address + field);
+    }
+
+    final void set(int field, long value) {
+        rows.set(address + field, value);
+    }
+
+    final void add(int field, long quantity) {
+        set(field, Quantities.add(get(field), quantity));
+    }
+}

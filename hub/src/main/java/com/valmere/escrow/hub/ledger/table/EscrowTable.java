@@ -1,0 +1,132 @@
+package com.valmere.escrow.hub.ledger.table;
+
+import com.valmere.escrow.protocol.Keys;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every key of one shard, in primitive pages. Items and balances (accounts and gift cards) are each numbered from 0 in
+ * the order of their creation.
+ */
+public final class EscrowTable {
+    private static final int ABSENT = -1;
+
+    private final int shard;
+    private final int shardCount;
+    private final PagedLongs itemRows;
+    private final PagedLongs balanceRows;
+    private final PagedLongs cellMemory;
+    private final Cells cells;
+
+    /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
+    private final Long2IntOpenHashMap balanceIndexByKey = new Long2IntOpenHashMap();
+
+    public EscrowTable(int shard, int shardCount) {
+        this(shard, shardCount, new PagedLongs(), new PagedLongs(), new PagedLongs());
+    }
+
+    private EscrowTable(int shard, int shardCount, PagedLongs itemRows, PagedLongs balanceRows, PagedLongs cellMemory) {
+        this.shard = shard;
+        this.shardCount = shardCount;
+        this.itemRows = itemRows;
+        this.balanceRows = balanceRows;
+        this.cellMemory = cellMemory;
+        this.cells = new Cells(cellMemory);
+        balanceIndexByKey.defaultReturnValue(ABSENT);
+    }
+
+    /** Returns whether {@code key} belongs to this shard and, if it names an item, whether that exists. */
+    public boolean isValidKey(long key) {
+        return Keys.getShard(key, shardCount) == shard && (!Keys.isItem(key) || key / shardCount < getItemCount());
+    }
+
+    /** Returns the row of a key that {@link #isValidKey} accepts, or null if it has none. */
+    public @Nullable Escrow find(long key) {
+        if (Keys.isItem(key)) {
+            return getItem(Keys.getItemIndex(key, shardCount));
+        }
+        int index = balanceIndexByKey.get(key);
+        return index == ABSENT ? null : getBalance(index);
+    }
+
+    public Escrow get(long key) {
+        Escrow escrow = find(key);
+        if (escrow == null) {
+            throw new IllegalStateException("shard " + shard + " has no key " + key);
+        }
+        return escrow;
+    }
+
+    public int getItemCount() {
+        return itemRows.getSize() / Item.ITEM_ROW_SIZE;
+    }
+
+    public Item getItem(int index) {
+        return new Item(itemRows, index, cells);
+    }
+
+    public Item addItem() {
+        Item item = getItem(itemRows.append(Item.ITEM_ROW_SIZE) / Item.ITEM_ROW_SIZE);
+        item.set(Escrow.KEY, Keys.ofItem(item.getIndex(), shard, shardCount));
+        item.setOversellLimit(Item.DEFAULT_OVERSELL_LIMIT);
+        return item;
+    }
+
+    public int getBalanceCount() {
+        return balanceRows.getSize() / Escrow.ROW_SIZE;
+    }
+
+    public Escrow getBalance(int index) {
+        return new Escrow(balanceRows, index * Escrow.ROW_SIZE, cells);
+    }
+
+    public int getBalanceIndex(long key) {
+        return balanceIndexByKey.get(key);
+    }
+
+    public Escrow addBalance(long key) {
+        int index = balanceRows.append(Escrow.ROW_SIZE) / Escrow.ROW_SIZE;
+        balanceIndexByKey.put(key, index);
+        Escrow escrow = getBalance(index);
+        escrow.set(Escrow.KEY, key);
+        return escrow;
+    }
+
+    public long getSizeBytes() {
+        return getMemories().stream().mapToLong(PagedLongs::getSize).sum() * Long.BYTES;
+    }
+
+    /** Returns a copy that another thread may read by index until {@link #releaseFrozenCopy} is called here. */
+    public EscrowTable freeze() {
+        return new EscrowTable(shard, shardCount, itemRows.freeze(), balanceRows.freeze(), cellMemory.freeze());
+    }
+
+    public void releaseFrozenCopy() {
+        getMemories().forEach(PagedLongs::releaseFrozenCopy);
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        for (PagedLongs memory : getMemories()) {
+            memory.writeTo(output);
+        }
+    }
+
+    /** Fills this table, which must be empty. */
+    public void readFrom(DataInput input) throws IOException {
+        for (PagedLongs memory : getMemories()) {
+            memory.readFrom(input);
+        }
+        balanceIndexByKey.ensureCapacity(getBalanceCount());
+        for (int index = 0; index < getBalanceCount(); index++) {
+            balanceIndexByKey.put(getBalance(index).getKey(), index);
+        }
+    }
+
+    private List<PagedLongs> getMemories() {
+        return List.of(itemRows, balanceRows, cellMemory);
+    }
+}

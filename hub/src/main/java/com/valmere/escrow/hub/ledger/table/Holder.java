@@ -1,0 +1,11 @@
+package com.valmere.escrow.hub.ledger.table;
+
+import java.util.BitSet;
+
+/** A store, as the owner of slices. */
+public interface Holder {
+    int getStore();
+
+    /** Returns the indexes of the items whose initial share this store received. The table changes the set. */
+    BitSet getSharedItems();
+}
