@@ -1,0 +1,70 @@
+package com.valmere.escrow.hub.archive;
+
+import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.Routes;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One hub node's part of the archive: the history of the stores whose home shard is the node's, and the history API
+ * for all stores. Confined to the event loop.
+ */
+public final class ArchiveService {
+    private final ArchiveStorage storage;
+    private final HistoryClient client;
+    private final HistoryReader reader;
+
+    private ArchiveService(NodeContext context, LedgerClient ledger) throws IOException {
+        storage = new ArchiveStorage(context);
+        SourceDirectory sources = new SourceDirectory();
+        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources);
+        new Scrubber(context, storage, sources, replicator.getDownloader()).start();
+
+        Rpc<HistoryRequest, HistoryResponse> rpc =
+                new Rpc<>(context, Channel.HISTORY, HistoryRequest.parser(), HistoryResponse.parser());
+        client = new HistoryClient(context, rpc);
+        SkuCache skus = new SkuCache(ledger, context.shardCount());
+        reader = new HistoryReader(context, ledger, storage, sources, client, skus);
+        rpc.serve(this::handleRequest);
+    }
+
+    /** Recovers the archive from the node's disk before it returns. */
+    public static ArchiveService start(NodeContext context, LedgerClient ledger) {
+        try {
+            return new ArchiveService(context, ledger);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
+        }
+    }
+
+    public void registerRoutes(Routes routes) {
+        new HistoryEndpoints(client).registerRoutes(routes);
+    }
+
+    /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
+    public CompletableFuture<Int2LongMap> getArchivedPositions() {
+        return client.getArchivedPositions();
+    }
+
+    private CompletableFuture<HistoryResponse> handleRequest(NodeId sender, HistoryRequest request) {
+        HistoryResponse.Builder response = HistoryResponse.newBuilder();
+        CompletableFuture<HistoryResponse.Builder> result = switch (request.getKindCase()) {
+            case READ_OPERATIONS ->
+                reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
+            case GET_POSITIONS ->
+                CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
+            case KIND_NOT_SET ->
+                CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
+        };
+        return result.thenApply(HistoryResponse.Builder::build);
+    }
+}

@@ -1,0 +1,108 @@
+package com.valmere.escrow.hub.archive;
+
+import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.hub.wire.OperationQuery;
+import com.valmere.escrow.hub.wire.RenderedResponse;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.StorePositions;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Reaches the archive nodes from any hub node. Confined to the event loop. */
+final class HistoryClient {
+    /** Covers a ledger query and the reader's wait for the archive. */
+    private static final long READ_TIMEOUT_MS = 8_000;
+
+    private static final long POSITIONS_TIMEOUT_MS = 1_000;
+    private static final long SUSPICION_DURATION_MS = 5_000;
+
+    private final NodeContext context;
+    private final Rpc<HistoryRequest, HistoryResponse> rpc;
+    private final Map<NodeId, Long> failureTimeMsByNode = new HashMap<>();
+
+    HistoryClient(NodeContext context, Rpc<HistoryRequest, HistoryResponse> rpc) {
+        this.context = context;
+        this.rpc = rpc;
+        context.network().addDisconnectListener(this::recordFailure);
+    }
+
+    /** Asks this hub's node for the store, or another hub's when that one fails. */
+    CompletableFuture<RenderedResponse> readOperations(OperationQuery query) {
+        HistoryRequest request = createReadRequest(query);
+        return callAnyHub(Keys.getHomeShard(query.getStore(), context.shardCount()), request)
+                .thenApply(HistoryResponse::getRendered);
+    }
+
+    CompletableFuture<RenderedResponse> readOperationsAt(NodeId node, OperationQuery query) {
+        return callNode(node, createReadRequest(query), READ_TIMEOUT_MS).thenApply(HistoryResponse::getRendered);
+    }
+
+    /** Returns this hub's positions. It omits the stores of a node that does not answer. */
+    CompletableFuture<Int2LongMap> getArchivedPositions() {
+        Int2LongMap positionByStore = new Int2LongOpenHashMap();
+        HistoryRequest request =
+                HistoryRequest.newBuilder().setGetPositions(true).build();
+        return CompletableFuture.allOf(IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(shard -> callThisHub(shard, request, POSITIONS_TIMEOUT_MS)
+                                .thenAccept(response -> putPositions(response.getPositions(), positionByStore)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> positionByStore);
+    }
+
+    CompletableFuture<HistoryResponse> callThisHub(int shard, HistoryRequest request, long timeoutMs) {
+        return callNode(NodeId.ofHub(context.id().replica(), shard), request, timeoutMs);
+    }
+
+    CompletableFuture<HistoryResponse> callAnyHub(int shard, HistoryRequest request) {
+        List<NodeId> nodes = NodeId.ofHub(1, shard).getGroupMembers().stream()
+                .sorted(Comparator.comparing(this::isSuspected)
+                        .thenComparing(node -> node.replica() != context.id().replica()))
+                .toList();
+        CompletableFuture<HistoryResponse> response = callNode(nodes.getFirst(), request, READ_TIMEOUT_MS);
+        for (NodeId node : nodes.subList(1, nodes.size())) {
+            response = response.exceptionallyCompose(_ -> callNode(node, request, READ_TIMEOUT_MS));
+        }
+        return response;
+    }
+
+    private CompletableFuture<HistoryResponse> callNode(NodeId node, HistoryRequest request, long timeoutMs) {
+        return rpc.call(node, request, timeoutMs).whenComplete((_, failure) -> {
+            if (failure == null) {
+                failureTimeMsByNode.remove(node);
+            } else {
+                recordFailure(node);
+            }
+        });
+    }
+
+    private void recordFailure(NodeId node) {
+        if (node.role() == NodeId.Role.HUB && !node.equals(context.id())) {
+            failureTimeMsByNode.put(node, context.loop().getMonotonicTimeMs());
+        }
+    }
+
+    private boolean isSuspected(NodeId node) {
+        Long failureTimeMs = failureTimeMsByNode.get(node);
+        return failureTimeMs != null && context.loop().getMonotonicTimeMs() - failureTimeMs < SUSPICION_DURATION_MS;
+    }
+
+    private static HistoryRequest createReadRequest(OperationQuery query) {
+        return HistoryRequest.newBuilder().setReadOperations(query).build();
+    }
+
+    private static void putPositions(StorePositions positions, Int2LongMap positionByStore) {
+        for (int i = 0; i < positions.getStoresCount(); i++) {
+            positionByStore.put(positions.getStores(i), positions.getPositions(i));
+        }
+    }
+}

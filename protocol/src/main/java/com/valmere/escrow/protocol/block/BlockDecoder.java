@@ -1,0 +1,225 @@
+package com.valmere.escrow.protocol.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.google.protobuf.CodedInputStream;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a {@link BlockEncoder} wrote. Time and memory are bounded for any input. */
+public final class BlockDecoder {
+    /** Above the size of the planes of any block that the encoder accepts. */
+    private static final long MAX_PLANES_SIZE_BYTES = 32 << 20;
+
+    private static final int MAX_TEXT_SIZE_BYTES = 4 * Limits.MAX_TEXT_LENGTH;
+
+    private final BlockHeader header;
+    private final long afterPosition;
+    private final long lastPosition;
+    private final Map<Column, ColumnReader> columns = new EnumMap<>(Column.class);
+    private final long[] itemKeys;
+    private final long[] accountKeys;
+    private final long[] lastPriceByItem;
+    /** Unlike in the encoder, this also tells whether an item has been seen: it is null until then. */
+    private final @Nullable ColumnReader[] quantityColumnByItem;
+
+    private final long[] lastSequenceByTill;
+    private int seenTillCount;
+    private int readCount;
+    private long position;
+    private long timeMs;
+
+    public BlockDecoder(Block block) throws MalformedBlockException {
+        this(block, block.getAfterPosition(), block.getLastPosition());
+    }
+
+    /** Decodes the operations with positions in {@code (afterPosition, lastPosition]}. */
+    public BlockDecoder(Block block, long afterPosition, long lastPosition) throws MalformedBlockException {
+        this.afterPosition = afterPosition;
+        this.lastPosition = lastPosition;
+        header = block.getHeader();
+        readColumns(block);
+        if (Integer.toUnsignedLong(header.getOperationCount()) > BlockEncoder.MAX_OPERATION_COUNT
+                || getReader(Column.ITEM).getLength() > BlockEncoder.MAX_LINE_COUNT) {
+            throw new MalformedBlockException(block + " has too many operations or lines");
+        }
+        itemKeys = KeyDictionary.readKeys(getReader(Column.ITEM_DICTIONARY), BlockEncoder.MAX_LINE_COUNT);
+        accountKeys = KeyDictionary.readKeys(getReader(Column.ACCOUNT_DICTIONARY), header.getOperationCount());
+        lastPriceByItem = new long[itemKeys.length];
+        quantityColumnByItem = new ColumnReader[itemKeys.length];
+        lastSequenceByTill = new long[header.getTillsCount()];
+        position = header.getAfterPosition();
+        timeMs = header.getFirstTimeMs();
+    }
+
+    /** Returns the next operation, or null after the last. */
+    public @Nullable RecordedOperation readNext() throws MalformedBlockException {
+        while (readCount < header.getOperationCount() && position < lastPosition) {
+            readCount++;
+            RecordedOperation recorded = readRecordedOperation();
+            if (position > afterPosition && position <= lastPosition) {
+                return recorded;
+            }
+        }
+        return null;
+    }
+
+    public void forEachRemaining(Consumer<RecordedOperation> consumer) throws MalformedBlockException {
+        for (RecordedOperation recorded = readNext(); recorded != null; recorded = readNext()) {
+            consumer.accept(recorded);
+        }
+    }
+
+    private void readColumns(Block block) throws MalformedBlockException {
+        CodedInputStream input = CodedInputStream.newInstance(block.getBody().toByteArray());
+        long remainingBytes = MAX_PLANES_SIZE_BYTES;
+        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
+            for (Column column : Column.values()) {
+                ColumnReader reader = new ColumnReader(column, input, decompressor, remainingBytes);
+                remainingBytes -= reader.getSizeBytes();
+                columns.put(column, reader);
+            }
+        } catch (IOException e) {
+            throw new MalformedBlockException(block + " has an invalid body: " + e.getMessage(), e);
+        }
+    }
+
+    private RecordedOperation readRecordedOperation() throws MalformedBlockException {
+        long positionDelta = getReader(Column.POSITION_DELTA).read();
+        if (positionDelta <= 0 || positionDelta > header.getLastPosition() - position) {
+            throw new MalformedBlockException("position delta " + positionDelta + " is invalid at " + position);
+        }
+        position += positionDelta;
+        timeMs += getReader(Column.TIME_DELTA).readSigned();
+        int flags = (int) getReader(Column.FLAGS).read();
+        Identity identity = readIdentity();
+        String reference = isSet(flags, Flags.HAS_REFERENCE) ? readText() : null;
+        String businessDate = isSet(flags, Flags.HAS_BUSINESS_DATE) ? readText() : null;
+        Operation operation = readOperation(flags);
+        Operation.Sale voidedSale =
+                operation instanceof Operation.VoidSale && isSet(flags, Flags.HAS_ORIGINAL) ? readSale(flags) : null;
+        TillRequest request = new TillRequest(identity, operation, reference, businessDate);
+        return new RecordedOperation(position, timeMs, getMode(flags), request, voidedSale);
+    }
+
+    private Identity readIdentity() throws MalformedBlockException {
+        int till = getReader(Column.TILL).readBelow(Math.min(seenTillCount + 1, lastSequenceByTill.length));
+        if (till == seenTillCount) {
+            lastSequenceByTill[seenTillCount++] = readOtherNumber();
+        }
+        lastSequenceByTill[till] += getReader(Column.SEQUENCE_DELTA).readSigned();
+        return new Identity(header.getTills(till).getTill(), lastSequenceByTill[till]);
+    }
+
+    private Operation readOperation(int flags) throws MalformedBlockException {
+        return switch (flags & Flags.TYPE_MASK) {
+            case Flags.SALE -> readSale(flags);
+            case Flags.VOID -> new Operation.VoidSale(readOriginalIdentity());
+            case Flags.RETURN -> readReturn(flags);
+            case Flags.DELIVERY -> new Operation.Delivery(readLines(), isSet(flags, Flags.IS_FOUND));
+            case Flags.WRITE_OFF -> new Operation.WriteOff(readLines());
+            case Flags.ACCOUNT_SIGNUP -> new Operation.AccountSignup(readAccount(flags));
+            case Flags.GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(readGiftCard());
+            case Flags.SUPPLIER_CHARGE -> new Operation.SupplierCharge(readText(), readOtherNumber());
+            default -> throw new AssertionError("TYPE_MASK has three bits");
+        };
+    }
+
+    private Operation.Sale readSale(int flags) throws MalformedBlockException {
+        return new Operation.Sale(
+                readLines(),
+                readAccount(flags),
+                getReader(Column.EARNED_POINTS).read(),
+                getReader(Column.DEBITED_POINTS).read(),
+                isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null);
+    }
+
+    private Operation.Return readReturn(int flags) throws MalformedBlockException {
+        return new Operation.Return(
+                readLines(),
+                readAccount(flags),
+                getReader(Column.DEBITED_POINTS).read(),
+                isSet(flags, Flags.IS_RESTOCKED),
+                isSet(flags, Flags.HAS_ORIGINAL)
+                        ? new Operation.OriginalSale((int) readOtherNumber(), readOriginalIdentity())
+                        : null);
+    }
+
+    private List<Line> readLines() throws MalformedBlockException {
+        ColumnReader items = getReader(Column.ITEM);
+        ColumnReader smallQuantities = getReader(Column.SMALL_QUANTITY);
+        ColumnReader largeQuantities = getReader(Column.LARGE_QUANTITY);
+        ColumnReader priceChanges = getReader(Column.IS_PRICE_CHANGED);
+        Line[] lines = new Line[getReader(Column.LINE_COUNT).readBelow(Limits.MAX_LINE_COUNT + 1)];
+        for (int i = 0; i < lines.length; i++) {
+            int item = items.readBelow(itemKeys.length);
+            ColumnReader quantities = quantityColumnByItem[item];
+            if (quantities == null || priceChanges.read() != 0) {
+                lastPriceByItem[item] = getReader(Column.PRICE).read() + Line.NO_PRICE;
+            }
+            long quantity = (quantities == null ? smallQuantities : quantities).read();
+            quantityColumnByItem[item] =
+                    quantity >= Column.LARGE_QUANTITY_THRESHOLD ? largeQuantities : smallQuantities;
+            lines[i] = new Line(itemKeys[item], quantity, lastPriceByItem[item]);
+        }
+        return Arrays.asList(lines);
+    }
+
+    private long readAccount(int flags) throws MalformedBlockException {
+        return isSet(flags, Flags.HAS_ACCOUNT)
+                ? accountKeys[getReader(Column.ACCOUNT).readBelow(accountKeys.length)]
+                : Operation.NO_ACCOUNT;
+    }
+
+    private Operation.GiftCardAmount readGiftCard() throws MalformedBlockException {
+        return new Operation.GiftCardAmount(readOtherNumber(), readText(), readOtherNumber());
+    }
+
+    private Identity readOriginalIdentity() throws MalformedBlockException {
+        return new Identity(readText(), readOtherNumber());
+    }
+
+    private long readOtherNumber() throws MalformedBlockException {
+        return getReader(Column.OTHER_NUMBER).read();
+    }
+
+    private String readText() throws MalformedBlockException {
+        byte[] bytes = new byte[getReader(Column.TEXT_LENGTH).readBelow(MAX_TEXT_SIZE_BYTES + 1)];
+        ColumnReader text = getReader(Column.TEXT);
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) text.read();
+        }
+        return new String(bytes, UTF_8);
+    }
+
+    private static Mode getMode(int flags) throws MalformedBlockException {
+        int index = (flags >> Flags.MODE_SHIFT) & Flags.MODE_MASK;
+        if (index >= Flags.MODES.size()) {
+            throw new MalformedBlockException("mode index is out of range: " + index);
+        }
+        return Flags.MODES.get(index);
+    }
+
+    private static boolean isSet(int flags, int flag) {
+        return (flags & flag) != 0;
+    }
+
+    private ColumnReader getReader(Column column) {
+        return Objects.requireNonNull(columns.get(column));
+    }
+}

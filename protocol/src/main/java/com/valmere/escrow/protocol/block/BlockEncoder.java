@@ -1,0 +1,241 @@
+package com.valmere.escrow.protocol.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.TillRange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one {@link Block}. Equal operations give equal bytes. Not thread-safe. */
+public final class BlockEncoder {
+    /** Large enough that the dictionaries cost few bytes a sale; small enough to decode for one lookup. */
+    static final int MAX_OPERATION_COUNT = 32_768;
+
+    static final int MAX_LINE_COUNT = 400_000;
+    private static final int MAX_TEXT_SIZE_BYTES = 1 << 20;
+    private static final int MAX_TILL_COUNT = 4_096;
+
+    private final BlockHeader.Builder header = BlockHeader.newBuilder();
+    private final Map<Column, ColumnWriter> columns = new EnumMap<>(Column.class);
+    private final KeyDictionary items = new KeyDictionary();
+    private final KeyDictionary accounts = new KeyDictionary();
+    private final LongArrayList lastPriceByItemId = new LongArrayList();
+    private final BitSet isLastQuantityLargeByItemId = new BitSet();
+    private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
+    private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
+    private long lastPosition;
+
+    public BlockEncoder(int store, long afterPosition) {
+        header.setStore(store).setAfterPosition(afterPosition);
+        lastPosition = afterPosition;
+        for (Column column : Column.values()) {
+            columns.put(column, new ColumnWriter());
+        }
+    }
+
+    /** Returns whether the block takes no further operation. */
+    public boolean isFull() {
+        return header.getOperationCount() == MAX_OPERATION_COUNT
+                || items.getUseCount() > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
+                || getWriter(Column.TEXT).getLength() >= MAX_TEXT_SIZE_BYTES
+                || indexByTill.size() == MAX_TILL_COUNT;
+    }
+
+    /** Returns the position of the last operation, or the start of the block if it has none. */
+    public long getLastPosition() {
+        return lastPosition;
+    }
+
+    public void add(RecordedOperation recorded) {
+        if (isFull() || recorded.position() <= lastPosition) {
+            throw new IllegalStateException(
+                    "cannot add position " + recorded.position() + " after " + lastPosition + ", isFull=" + isFull());
+        }
+        if (header.getOperationCount() == 0) {
+            header.setFirstTimeMs(recorded.recordedAtMs()).setLastTimeMs(recorded.recordedAtMs());
+        }
+        getWriter(Column.POSITION_DELTA).add(recorded.position() - lastPosition);
+        getWriter(Column.TIME_DELTA).addSigned(recorded.recordedAtMs() - header.getLastTimeMs());
+        lastPosition = recorded.position();
+        header.setLastTimeMs(recorded.recordedAtMs()).setOperationCount(header.getOperationCount() + 1);
+
+        TillRequest request = recorded.request();
+        addIdentity(request.identity());
+        int flags = Flags.MODES.indexOf(recorded.mode()) << Flags.MODE_SHIFT;
+        flags |= addOptionalText(request.reference(), Flags.HAS_REFERENCE);
+        flags |= addOptionalText(request.businessDate(), Flags.HAS_BUSINESS_DATE);
+        flags |= addOperation(request.operation(), recorded.voidedSale());
+        getWriter(Column.FLAGS).add(flags);
+    }
+
+    /** Ends the block at {@code blockLastPosition}, which may lie beyond the last operation. Call it once. */
+    public Block finish(long blockLastPosition) {
+        if (blockLastPosition < lastPosition || blockLastPosition <= header.getAfterPosition()) {
+            throw new IllegalArgumentException("blockLastPosition " + blockLastPosition + " precedes " + lastPosition);
+        }
+        items.writeTo(getWriter(Column.ITEM_DICTIONARY), getWriter(Column.ITEM));
+        accounts.writeTo(getWriter(Column.ACCOUNT_DICTIONARY), getWriter(Column.ACCOUNT));
+        ByteString.Output body = ByteString.newOutput();
+        // The planes have no long repeats. Short matches cost more than the Huffman codes that they replace.
+        try (ZstdCompressCtx compressor =
+                new ZstdCompressCtx().setLevel(1).setMinMatch(7).setHashLog(6)) {
+            CodedOutputStream output = CodedOutputStream.newInstance(body);
+            for (ColumnWriter column : columns.values()) {
+                column.writeTo(output, compressor);
+            }
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("writing to memory failed", e);
+        }
+        return Block.assemble(header.setLastPosition(blockLastPosition).setIsFull(isFull()), body.toByteString());
+    }
+
+    private void addIdentity(Identity identity) {
+        long sequence = identity.sequence();
+        int tillIndex = indexByTill.getOrDefault(identity.till(), indexByTill.size());
+        if (tillIndex == indexByTill.size()) {
+            indexByTill.put(identity.till(), tillIndex);
+            lastSequenceByTillIndex.add(sequence);
+            header.addTillsBuilder().setTill(identity.till()).setMinSequence(sequence);
+            getWriter(Column.OTHER_NUMBER).add(sequence);
+        }
+        TillRange.Builder range = header.getTillsBuilder(tillIndex);
+        range.setMinSequence(Math.min(range.getMinSequence(), sequence));
+        range.setMaxSequence(Math.max(range.getMaxSequence(), sequence));
+        getWriter(Column.TILL).add(tillIndex);
+        getWriter(Column.SEQUENCE_DELTA).addSigned(sequence - lastSequenceByTillIndex.set(tillIndex, sequence));
+    }
+
+    /** Returns the operation's {@link Flags}, as do the other methods that add an optional part. */
+    private int addOperation(Operation operation, Operation.@Nullable Sale voidedSale) {
+        return switch (operation) {
+            case Operation.Sale sale -> Flags.SALE | addSale(sale);
+            case Operation.VoidSale voidSale -> {
+                addOriginalIdentity(voidSale.original());
+                yield Flags.VOID | (voidedSale == null ? 0 : Flags.HAS_ORIGINAL | addSale(voidedSale));
+            }
+            case Operation.Return saleReturn -> Flags.RETURN | addReturn(saleReturn);
+            case Operation.Delivery delivery -> {
+                addLines(delivery.lines());
+                yield Flags.DELIVERY | (delivery.isFound() ? Flags.IS_FOUND : 0);
+            }
+            case Operation.WriteOff writeOff -> {
+                addLines(writeOff.lines());
+                yield Flags.WRITE_OFF;
+            }
+            case Operation.AccountSignup signup -> Flags.ACCOUNT_SIGNUP | addAccount(signup.accountKey());
+            case Operation.GiftCardIssue issue -> Flags.GIFT_CARD_ISSUE | addGiftCard(issue.giftCard());
+            case Operation.SupplierCharge charge -> {
+                addText(charge.supplier());
+                getWriter(Column.OTHER_NUMBER).add(charge.amount());
+                yield Flags.SUPPLIER_CHARGE;
+            }
+        };
+    }
+
+    private int addSale(Operation.Sale sale) {
+        addLines(sale.lines());
+        getWriter(Column.EARNED_POINTS).add(sale.earnPoints());
+        getWriter(Column.DEBITED_POINTS).add(sale.redeemPoints());
+        return addAccount(sale.accountKey()) | addGiftCard(sale.giftCard());
+    }
+
+    private int addReturn(Operation.Return saleReturn) {
+        addLines(saleReturn.lines());
+        getWriter(Column.DEBITED_POINTS).add(saleReturn.reversePoints());
+        int flags = addAccount(saleReturn.accountKey()) | (saleReturn.restock() ? Flags.IS_RESTOCKED : 0);
+        Operation.OriginalSale original = saleReturn.original();
+        if (original == null) {
+            return flags;
+        }
+        getWriter(Column.OTHER_NUMBER).add(original.store());
+        addOriginalIdentity(original.identity());
+        header.setLinkedReturnCount(header.getLinkedReturnCount() + 1);
+        return flags | Flags.HAS_ORIGINAL;
+    }
+
+    private void addLines(List<Line> lines) {
+        getWriter(Column.LINE_COUNT).add(lines.size());
+        for (Line line : lines) {
+            int itemId = items.addKey(line.itemKey());
+            getWriter(isLastQuantityLargeByItemId.get(itemId) ? Column.LARGE_QUANTITY : Column.SMALL_QUANTITY)
+                    .add(line.quantity());
+            isLastQuantityLargeByItemId.set(itemId, line.quantity() >= Column.LARGE_QUANTITY_THRESHOLD);
+            addPrice(itemId, line.unitPrice());
+        }
+    }
+
+    private void addPrice(int itemId, long unitPrice) {
+        boolean isPriceWritten = true;
+        if (itemId == lastPriceByItemId.size()) {
+            lastPriceByItemId.add(unitPrice);
+        } else {
+            isPriceWritten = lastPriceByItemId.set(itemId, unitPrice) != unitPrice;
+            getWriter(Column.IS_PRICE_CHANGED).add(isPriceWritten ? 1 : 0);
+        }
+        if (isPriceWritten) {
+            getWriter(Column.PRICE).add(unitPrice - Line.NO_PRICE);
+        }
+    }
+
+    private int addAccount(long accountKey) {
+        if (accountKey == Operation.NO_ACCOUNT) {
+            return 0;
+        }
+        accounts.addKey(accountKey);
+        return Flags.HAS_ACCOUNT;
+    }
+
+    private int addGiftCard(Operation.@Nullable GiftCardAmount giftCard) {
+        if (giftCard == null) {
+            return 0;
+        }
+        getWriter(Column.OTHER_NUMBER).add(giftCard.key());
+        addText(giftCard.codeSuffix());
+        getWriter(Column.OTHER_NUMBER).add(giftCard.amount());
+        return Flags.HAS_GIFT_CARD;
+    }
+
+    private void addOriginalIdentity(Identity identity) {
+        addText(identity.till());
+        getWriter(Column.OTHER_NUMBER).add(identity.sequence());
+    }
+
+    private int addOptionalText(@Nullable String text, int flag) {
+        if (text == null) {
+            return 0;
+        }
+        addText(text);
+        return flag;
+    }
+
+    private void addText(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        getWriter(Column.TEXT_LENGTH).add(bytes.length);
+        for (byte value : bytes) {
+            getWriter(Column.TEXT).add(Byte.toUnsignedInt(value));
+        }
+    }
+
+    private ColumnWriter getWriter(Column column) {
+        return Objects.requireNonNull(columns.get(column));
+    }
+}

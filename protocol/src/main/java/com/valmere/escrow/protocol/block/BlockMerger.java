@@ -1,0 +1,53 @@
+package com.valmere.escrow.protocol.block;
+
+import com.valmere.escrow.protocol.RecordedOperation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Re-encodes a range of history as the fewest blocks: for compaction, and to cut a block at a position. */
+public final class BlockMerger {
+    private final int store;
+    private final List<Block> merged = new ArrayList<>();
+    private BlockEncoder encoder;
+
+    private BlockMerger(int store, long afterPosition) {
+        this.store = store;
+        this.encoder = new BlockEncoder(store, afterPosition);
+    }
+
+    /**
+     * Returns consecutive blocks that cover exactly {@code (afterPosition, lastPosition]}. All but the last are full.
+     *
+     * @param blocks blocks of one store, in order, that cover at least that range; they may overlap
+     */
+    public static List<Block> merge(List<Block> blocks, long afterPosition, long lastPosition)
+            throws MalformedBlockException {
+        Block first = blocks.getFirst();
+        if (first.getAfterPosition() == afterPosition && first.getLastPosition() == lastPosition) {
+            return List.of(first);
+        }
+        BlockMerger merger = new BlockMerger(first.getStore(), afterPosition);
+        long position = afterPosition;
+        for (Block block : blocks) {
+            if (block.getAfterPosition() > position) {
+                break;
+            }
+            new BlockDecoder(block, position, lastPosition).forEachRemaining(merger::addOperation);
+            position = Math.max(position, block.getLastPosition());
+        }
+        if (position < lastPosition) {
+            throw new IllegalArgumentException("blocks end at " + position + ", before lastPosition " + lastPosition);
+        }
+        merger.merged.add(merger.encoder.finish(lastPosition));
+        return merger.merged;
+    }
+
+    private void addOperation(RecordedOperation recorded) {
+        if (encoder.isFull()) {
+            long position = encoder.getLastPosition();
+            merged.add(encoder.finish(position));
+            encoder = new BlockEncoder(store, position);
+        }
+        encoder.add(recorded);
+    }
+}

@@ -1,0 +1,103 @@
+package com.valmere.escrow.protocol.block;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Generates every kind of operation, with values at and near the limits. */
+final class RandomOperations {
+    private static final List<String> TEXTS = List.of("", "7", "till-2030-01-01", "Käse \uD83E\uDDC0", "é".repeat(256));
+
+    private final Random random;
+    private long position;
+
+    RandomOperations(long seed) {
+        random = new Random(seed);
+    }
+
+    List<RecordedOperation> createOperations(int count) {
+        List<RecordedOperation> operations = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            position += 1 + random.nextInt(3);
+            Operation operation = createOperation();
+            TillRequest request = new TillRequest(
+                    createIdentity(), operation, chooseOrNull(createText()), chooseOrNull("2030-01-01"));
+            operations.add(new RecordedOperation(
+                    position,
+                    createNumber(Long.MAX_VALUE),
+                    Flags.MODES.get(random.nextInt(3)),
+                    request,
+                    operation instanceof Operation.VoidSale ? chooseOrNull(createSale()) : null));
+        }
+        return operations;
+    }
+
+    private Operation createOperation() {
+        return switch (random.nextInt(8)) {
+            case 0 -> createSale();
+            case 1 -> new Operation.VoidSale(createIdentity());
+            case 2 ->
+                new Operation.Return(
+                        createLines(),
+                        createAccountKey(),
+                        createQuantity(),
+                        random.nextBoolean(),
+                        chooseOrNull(new Operation.OriginalSale(1 + random.nextInt(65_535), createIdentity())));
+            case 3 -> new Operation.Delivery(createLines(), random.nextBoolean());
+            case 4 -> new Operation.WriteOff(createLines());
+            case 5 -> new Operation.AccountSignup(random.nextLong());
+            case 6 -> new Operation.GiftCardIssue(createGiftCard());
+            default -> new Operation.SupplierCharge(createText(), createQuantity());
+        };
+    }
+
+    private Operation.Sale createSale() {
+        return new Operation.Sale(
+                createLines(), createAccountKey(), createQuantity(), createQuantity(), chooseOrNull(createGiftCard()));
+    }
+
+    private List<Line> createLines() {
+        return Stream.generate(() -> new Line(createNumber(0xFFFF_FFFFL), createQuantity(), createQuantity() - 1))
+                .limit(random.nextInt(6))
+                .toList();
+    }
+
+    private Operation.GiftCardAmount createGiftCard() {
+        return new Operation.GiftCardAmount(random.nextLong(), "A1B2", createQuantity());
+    }
+
+    private Identity createIdentity() {
+        return new Identity(createText(), createNumber(Long.MAX_VALUE));
+    }
+
+    private long createAccountKey() {
+        return random.nextBoolean() ? Operation.NO_ACCOUNT : random.nextLong();
+    }
+
+    private long createQuantity() {
+        return createNumber(Limits.MAX_QUANTITY);
+    }
+
+    private long createNumber(long max) {
+        return switch (random.nextInt(4)) {
+            case 0 -> max;
+            case 1 -> Math.floorMod(random.nextLong(), max);
+            default -> random.nextInt(4);
+        };
+    }
+
+    private String createText() {
+        return TEXTS.get(random.nextInt(TEXTS.size()));
+    }
+
+    private <T> T chooseOrNull(T value) {
+        return random.nextBoolean() ? value : null;
+    }
+}

@@ -1,0 +1,149 @@
+package com.valmere.escrow.store.history;
+
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.wire.ArchiveRequest;
+import com.valmere.escrow.protocol.wire.ArchiveResponse;
+import com.valmere.escrow.protocol.wire.Chunk;
+import com.valmere.escrow.protocol.wire.Fetch;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store's end of the archive protocol: announces the last position to the gateway, and serves its fetches.
+ *
+ * <p>The hub holds the cursor and paces the transfer, so a new leader has nothing to recover. Confined to the event
+ * loop; blocks are read and encoded in the background.
+ */
+public final class HistoryUploader {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryUploader.class);
+    private static final long ANNOUNCE_INTERVAL_MS = 1_000;
+    /** A store with nothing new still announces, so that hubs restored from a backup fetch what they lost. */
+    private static final long IDLE_ANNOUNCE_INTERVAL_MS = 10_000;
+
+    private static final long ANNOUNCE_TIMEOUT_MS = 15_000;
+    private static final int READ_STEP_POSITIONS = 1_024;
+    /** The depth of a hub's pipeline. */
+    private static final int MAX_CACHED_BLOCK_COUNT = 3;
+
+    private final NodeContext context;
+    private final HistorySource source;
+    private final Supplier<NodeId> gateway;
+    private final LongConsumer onArchived;
+    private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
+    private final Long2ObjectLinkedOpenHashMap<CompletableFuture<Block>> blockByAfterPosition =
+            new Long2ObjectLinkedOpenHashMap<>();
+    private EventLoop.@Nullable Timer announceTimer;
+    private long archivedPosition;
+    private long lastAnnounceTimeMs;
+
+    /** @param onArchived gets, while started, each higher position that two hubs have fsynced */
+    public HistoryUploader(
+            NodeContext context, HistorySource source, Supplier<NodeId> gateway, LongConsumer onArchived) {
+        this.context = context;
+        this.source = source;
+        this.gateway = gateway;
+        this.onArchived = onArchived;
+        this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
+        rpc.serve(this::serveFetch);
+    }
+
+    /** Starts announcing, when this node becomes the leader. */
+    public void start() {
+        if (announceTimer == null) {
+            archivedPosition = 0;
+            announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::announceIfDue);
+        }
+    }
+
+    public void stop() {
+        if (announceTimer != null) {
+            announceTimer.cancel();
+            announceTimer = null;
+            blockByAfterPosition.clear();
+        }
+    }
+
+    private void announceIfDue() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        long lastPosition = source.getLastPosition();
+        if (lastPosition <= archivedPosition && nowMs - lastAnnounceTimeMs < IDLE_ANNOUNCE_INTERVAL_MS) {
+            return;
+        }
+        lastAnnounceTimeMs = nowMs;
+        ArchiveRequest request =
+                ArchiveRequest.newBuilder().setAnnounceStore(lastPosition).build();
+        // A lost announcement needs no handling: the next one replaces it.
+        rpc.call(gateway.get(), request, ANNOUNCE_TIMEOUT_MS)
+                .thenAccept(response -> advanceArchivedPosition(response.getArchivedPosition()));
+    }
+
+    private void advanceArchivedPosition(long position) {
+        if (announceTimer != null && position > archivedPosition) {
+            archivedPosition = position;
+            blockByAfterPosition.keySet().removeIf(afterPosition -> afterPosition < position);
+            onArchived.accept(position);
+        }
+    }
+
+    private CompletableFuture<ArchiveResponse> serveFetch(NodeId sender, ArchiveRequest request) {
+        Fetch fetch = request.getFetch();
+        if (announceTimer == null
+                || sender.role() != NodeId.Role.HUB
+                || fetch.getStore() != context.id().group()
+                || fetch.getAfterPosition() < 0
+                || fetch.getAfterPosition() >= source.getLastPosition()) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException(context.id() + " serves no block after " + fetch.getAfterPosition()));
+        }
+        long startTimeMs = context.loop().getMonotonicTimeMs();
+        return getBlock(fetch.getAfterPosition()).thenApply(block -> {
+            Chunk chunk = block.createChunk(fetch, context.loop().getMonotonicTimeMs() - startTimeMs);
+            return ArchiveResponse.newBuilder().setChunk(chunk).build();
+        });
+    }
+
+    private CompletableFuture<Block> getBlock(long afterPosition) {
+        CompletableFuture<Block> block = blockByAfterPosition.get(afterPosition);
+        if (block == null || block.isCompletedExceptionally()) {
+            long lastPosition = source.getLastPosition();
+            block = context.loop().runInBackground(() -> encodeBlock(afterPosition, lastPosition));
+            block.exceptionally(failure -> {
+                LOG.warn("Cannot read the history after position {}: {}", afterPosition, failure.toString());
+                return null;
+            });
+            blockByAfterPosition.putAndMoveToLast(afterPosition, block);
+            if (blockByAfterPosition.size() > MAX_CACHED_BLOCK_COUNT) {
+                blockByAfterPosition.removeFirst();
+            }
+        }
+        return block;
+    }
+
+    private Block encodeBlock(long afterPosition, long lastPosition) throws IOException {
+        BlockEncoder encoder = new BlockEncoder(context.id().group(), afterPosition);
+        for (long position = afterPosition; position < lastPosition; position += READ_STEP_POSITIONS) {
+            source.readOperations(position, Math.min(position + READ_STEP_POSITIONS, lastPosition), recorded -> {
+                if (!encoder.isFull()) {
+                    encoder.add(recorded);
+                }
+            });
+            if (encoder.isFull()) {
+                return encoder.finish(encoder.getLastPosition());
+            }
+        }
+        return encoder.finish(lastPosition);
+    }
+}
