@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.runtime.NodeId;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,9 +14,18 @@ import picocli.CommandLine.ScopeType;
         versionProvider = EscrowCommand.VersionProvider.class,
         usageHelpAutoWidth = true,
         sortOptions = false,
+        sortSynopsis = false,
+        footerHeading = "%nExamples:%n",
         subcommands = {
+            ClusterCommand.class,
+            ImportCommand.class,
+            StoreCommand.class,
+            InitCommand.class,
+            HostCommand.class,
+            NodeCommand.class,
             CommandLine.HelpCommand.class,
-        })
+        },
+        footer = {"  escrow demo", "  escrow cluster up --dir /tmp/chain", "  escrow import --help"})
 public final class EscrowCommand {
     public static void main(String[] arguments) {
         System.exit(createCommandLine().execute(arguments));
@@ -24,6 +34,8 @@ public final class EscrowCommand {
     /** Returns a parser with every subcommand. Tests run it in their own process. */
     public static CommandLine createCommandLine() {
         return new CommandLine(new EscrowCommand())
+                .registerConverter(NodeId.class, Converters::parseNodeId)
+                .registerConverter(Converters.StoreList.class, Converters::parseStoreList)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(ErrorReporter::reportUsageError)

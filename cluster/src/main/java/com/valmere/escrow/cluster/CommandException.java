@@ -11,4 +11,10 @@ public class CommandException extends RuntimeException {
     public CommandException(String message, Throwable cause) {
         super(message, cause);
     }
+
+    /** Restores the thread's interrupt flag, and returns an exception that ends the command. */
+    public static CommandException ofInterruption(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new CommandException("interrupted", cause);
+    }
 }

@@ -22,7 +22,7 @@ public final class Skus {
         return 1 + Math.floorMod(HashCommon.murmurHash3(canonicalize(sku).hashCode()), shardCount);
     }
 
-    static boolean isAllDigits(String text) {
+    public static boolean isAllDigits(String text) {
         for (int i = 0; i < text.length(); i++) {
             if (text.charAt(i) < '0' || text.charAt(i) > '9') {
                 return false;

@@ -66,6 +66,16 @@ public record DeploymentDirectory(Path root) {
         });
     }
 
+    /** Removes the nodes of a retired store from the deployment. Their files stay. */
+    public void removeStore(int store) throws IOException {
+        applyLocked(() -> {
+            Deployment deployment = readDeployment();
+            List<NodePlacement> nodes = new ArrayList<>(deployment.nodes());
+            nodes.removeIf(node -> NodeId.ofStore(store, 1).getGroupMembers().contains(node.id()));
+            return writeNodes(new Deployment(deployment.settings(), nodes), readSecrets(), List.of());
+        });
+    }
+
     /**
      * Replaces the deployment, and rewrites the files of its nodes. Tokens and data stay. A running node uses its new
      * configuration after a restart.
@@ -182,11 +192,11 @@ public record DeploymentDirectory(Path root) {
                 + "\n-----END CERTIFICATE-----\n";
     }
 
-    private Path getDeploymentFile() {
+    Path getDeploymentFile() {
         return root.resolve("deployment.json");
     }
 
-    private Path getSecretsFile() {
+    Path getSecretsFile() {
         return root.resolve("secrets.json");
     }
 }

@@ -1,0 +1,80 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.Receiver;
+import com.valmere.escrow.runtime.Timeouts;
+import java.net.URI;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster up} and {@code init} that become {@link ChainSettings}. */
+final class ChainOptions {
+    private static final int DEFAULT_STORE_COUNT = 3;
+    private static final int DEFAULT_SHARD_COUNT = 2;
+
+    @Option(
+            names = "--stores",
+            paramLabel = "N",
+            converter = Converters.StoreNumber.class,
+            description = "The number of stores, each of three nodes. Default: " + DEFAULT_STORE_COUNT + ".")
+    @Nullable
+    Integer storeCount;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "K",
+            converter = Converters.ShardCount.class,
+            description = "The number of ledger shards, and so of nodes in each hub. It never changes. Default: "
+                    + DEFAULT_SHARD_COUNT + ".")
+    @Nullable
+    Integer shardCount;
+
+    @Option(
+            names = "--supplier-url",
+            paramLabel = "URL",
+            converter = Converters.HttpUrl.class,
+            description = "Receives supplier charges. Without it they stay pending.")
+    private @Nullable URI supplierUrl;
+
+    @Option(
+            names = "--webhook-url",
+            paramLabel = "URL",
+            converter = Converters.HttpUrl.class,
+            description = "Receives a notice of each compensation.")
+    private @Nullable URI webhookUrl;
+
+    @Option(
+            names = "--deduplication-hours",
+            paramLabel = "HOURS",
+            converter = Converters.NonNegativeNumber.class,
+            description = "How long the receivers given here remember an Idempotency-Key; 0 if they do not. After"
+                    + " that, an attempt with an unknown outcome becomes in_doubt. Default: forever.")
+    private @Nullable Double deduplicationHours;
+
+    ChainSettings createSettings() {
+        return applyReceivers(new ChainSettings(
+                Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
+                Objects.requireNonNullElse(storeCount, DEFAULT_STORE_COUNT),
+                Timeouts.DEFAULT,
+                null,
+                null));
+    }
+
+    /** Returns {@code settings} with the receivers that were given as options. */
+    ChainSettings applyReceivers(ChainSettings settings) {
+        return new ChainSettings(
+                settings.shardCount(),
+                settings.initialStoreCount(),
+                settings.timeouts(),
+                supplierUrl == null ? settings.supplier() : createReceiver(supplierUrl),
+                webhookUrl == null ? settings.webhook() : createReceiver(webhookUrl));
+    }
+
+    private Receiver createReceiver(URI url) {
+        return deduplicationHours == null
+                ? Receiver.ofDeduplicating(url)
+                : new Receiver(url, (long) (deduplicationHours * TimeUnit.HOURS.toMillis(1)));
+    }
+}

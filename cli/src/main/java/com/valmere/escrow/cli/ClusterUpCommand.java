@@ -1,0 +1,113 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.Deployment;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.local.LocalNetwork;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description = {
+            "Creates or reopens a chain on loopback, and returns when every store is connected.",
+            "Reopening heals all cuts, and keeps each option that is not given again."
+        },
+        footer = {
+            "  escrow cluster up --dir /tmp/chain",
+            "  escrow cluster up --dir /tmp/large --stores 12 --base-port 9000 --wan-rtt-ms 20"
+        })
+final class ClusterUpCommand extends BaseCommand {
+    static final int DEFAULT_BASE_PORT = 7_100;
+
+    @Mixin
+    private DirectoryOption directory;
+
+    @Mixin
+    private ChainOptions chain;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            converter = Converters.Port.class,
+            description = "The first port. Each store and each shard uses 15. Default: " + DEFAULT_BASE_PORT + ".")
+    private @Nullable Integer basePort;
+
+    @Option(
+            names = "--wan-rtt-ms",
+            paramLabel = "MS",
+            converter = Converters.NonNegativeNumber.class,
+            description = "The round trip of every wide-area link. Default: 0.")
+    private @Nullable Double wanRttMs;
+
+    @Option(
+            names = "--hub-rtt-ms",
+            paramLabel = "MS",
+            converter = Converters.NonNegativeNumber.class,
+            description = "The round trip between hubs, if it differs from --wan-rtt-ms.")
+    private @Nullable Double hubRttMs;
+
+    @Option(
+            names = "--store-proxies",
+            negatable = true,
+            description = "Proxy the links inside each store too, for 'cluster cut --node'. This slows sales.")
+    private @Nullable Boolean hasStoreProxies;
+
+    @Override
+    void execute() throws IOException {
+        LocalCluster cluster = LocalCluster.isLocalCluster(directory.path)
+                ? reopenCluster()
+                : LocalCluster.configure(
+                        directory.path,
+                        chain.createSettings(),
+                        applyNetworkOptions(LocalNetwork.ofBasePort(DEFAULT_BASE_PORT)));
+        cluster.startAll();
+
+        Deployment deployment = directory.readDeployment();
+        getOutput()
+                .printf(
+                        "The cluster is up: %d stores and 3 hubs of %d shards, in %d nodes.%n"
+                                + "Console: %s/%nURLs and tokens: escrow cluster status --dir %s --json%n",
+                        deployment.getStores().size(),
+                        deployment.settings().shardCount(),
+                        deployment.nodes().size(),
+                        deployment.getNode(NodeId.ofHub(1, 1)).getUrl(),
+                        directory.path);
+    }
+
+    private LocalCluster reopenCluster() throws IOException {
+        Deployment deployment = directory.readDeployment();
+        ChainSettings settings = deployment.settings();
+        int storeCount = deployment.getStores().size();
+        if (chain.storeCount != null
+                && chain.storeCount != storeCount
+                && chain.storeCount != settings.initialStoreCount()) {
+            throw new CommandException(directory.path + " has " + storeCount + " stores, not " + chain.storeCount
+                    + ". Leave --stores out, and use 'escrow store add' or 'escrow store retire'.");
+        }
+        if (chain.shardCount != null && chain.shardCount != settings.shardCount()) {
+            throw new CommandException(directory.path + " has " + settings.shardCount() + " shards, not "
+                    + chain.shardCount + ", and that never changes. Leave --shards out, or choose another --dir.");
+        }
+        return LocalCluster.configure(
+                directory.path,
+                chain.applyReceivers(settings),
+                applyNetworkOptions(directory.openCluster().getNetwork()));
+    }
+
+    private LocalNetwork applyNetworkOptions(LocalNetwork network) {
+        double newWanRttMs = Objects.requireNonNullElse(wanRttMs, network.wanRttMs());
+        double defaultHubRttMs = newWanRttMs == network.wanRttMs() ? network.hubRttMs() : newWanRttMs;
+        return new LocalNetwork(
+                Objects.requireNonNullElse(basePort, network.basePort()),
+                newWanRttMs,
+                Objects.requireNonNullElse(hubRttMs, defaultHubRttMs),
+                Objects.requireNonNullElse(hasStoreProxies, network.hasStoreProxies()));
+    }
+}

@@ -1,0 +1,86 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.config.Deployment;
+import com.valmere.escrow.cluster.config.HostLayout;
+import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "init",
+        description = {
+            "Writes the configuration and credentials of a chain on a list of hosts.",
+            "Each hub gets a third of the hub hosts, in order. Each store gets the next three store hosts, and the"
+                    + " list repeats when it runs out."
+        },
+        footer = {
+            "  escrow init --dir chain --stores 30 --hosts node1,node2,node3",
+            "  escrow init --dir chain --stores 1800 --shards 8 \\",
+            "      --hub-hosts hub1,hub2,hub3 --store-hosts $(cat store-hosts.txt)"
+        })
+final class InitCommand extends BaseCommand {
+    @Mixin
+    private DirectoryOption directory;
+
+    @Mixin
+    private ChainOptions chain;
+
+    @Option(
+            names = {"--hosts", "--store-hosts"},
+            paramLabel = "HOST",
+            split = ",",
+            arity = "1..*",
+            required = true,
+            converter = Converters.HostName.class,
+            description = "The names or IP addresses of the stores' machines.")
+    private List<String> storeHosts;
+
+    @Option(
+            names = "--hub-hosts",
+            paramLabel = "HOST",
+            split = ",",
+            arity = "1..*",
+            converter = Converters.HostName.class,
+            description = "The hubs' machines. Default: the stores' machines.")
+    private List<String> hubHosts = List.of();
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            converter = Converters.Port.class,
+            description = "The first port on each host. Each node uses two. Default: ${DEFAULT-VALUE}.")
+    private int basePort = ClusterUpCommand.DEFAULT_BASE_PORT;
+
+    @Override
+    void execute() throws IOException {
+        if (directory.getDirectory().exists()) {
+            throw new CommandException(directory.path + " already holds a cluster. Choose another --dir.");
+        }
+        List<String> distinctStoreHosts = storeHosts.stream().distinct().toList();
+        List<String> distinctHubHosts = hubHosts.isEmpty()
+                ? distinctStoreHosts
+                : hubHosts.stream().distinct().toList();
+        Deployment deployment = new HostLayout(basePort, List.of())
+                .placeChain(chain.createSettings(), distinctHubHosts, distinctStoreHosts);
+        directory.getDirectory().create(deployment);
+
+        if (Math.min(distinctStoreHosts.size(), distinctHubHosts.size()) < NodeId.REPLICA_COUNT) {
+            getErrorOutput()
+                    .println("escrow: warning: with fewer than 3 hosts, losing one can lose acknowledged sales");
+        }
+        long hostCount = deployment.nodes().stream()
+                .map(NodePlacement::advertisedHost)
+                .distinct()
+                .count();
+        getOutput()
+                .printf(
+                        "Wrote %d nodes on %d hosts to %s. Keep its secrets.json private.%n",
+                        deployment.nodes().size(), hostCount, directory.path);
+        getOutput().println(HostCommand.describeInstallation(directory.path));
+    }
+}

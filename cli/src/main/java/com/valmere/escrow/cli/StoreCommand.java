@@ -1,0 +1,195 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.config.Deployment;
+import com.valmere.escrow.cluster.config.HostLayout;
+import com.valmere.escrow.cluster.config.Regions;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "store",
+        description = "Opens and closes stores while the chain sells.",
+        subcommands = {StoreCommand.Add.class, StoreCommand.Retire.class},
+        footer = {"  escrow store add --dir /tmp/chain --region 2", "  escrow store retire --dir /tmp/chain --store 4"})
+final class StoreCommand {
+    private StoreCommand() {}
+
+    @Command(
+            name = "add",
+            description = {
+                "Opens a store in a region, and gives it slices. In a local cluster it also starts the store's nodes.",
+                "To complete an interrupted run, repeat it with --store."
+            },
+            footer = {
+                "  escrow store add --dir /tmp/chain --region 2",
+                "  escrow store add --dir chain --store 1801 --hosts s1801-a,s1801-b,s1801-c"
+            })
+    static final class Add extends BaseCommand {
+        private record AddedStore(int store, int region, List<URI> urls, String tillToken) {}
+
+        @Mixin
+        private DirectoryOption directory;
+
+        @Option(
+                names = "--store",
+                paramLabel = "N",
+                converter = Converters.StoreNumber.class,
+                description = "A number that no store ever had. Default: the next one.")
+        private @Nullable Integer requestedStore;
+
+        @Option(
+                names = "--region",
+                paramLabel = "R",
+                converter = Converters.HubNumber.class,
+                description = "The hub that the store prefers, 1 to 3. Default: by store number, in turn.")
+        private @Nullable Integer requestedRegion;
+
+        @Option(
+                names = "--hosts",
+                paramLabel = "HOST",
+                split = ",",
+                converter = Converters.HostName.class,
+                description = "The store's three machines. Not for a local cluster.")
+        private List<String> hosts = List.of();
+
+        @Option(names = "--json", description = "Print the store's number, URLs and till token as a JSON object.")
+        private boolean isJson;
+
+        @Override
+        void execute() throws IOException {
+            try (DeploymentClient client = directory.openClient()) {
+                boolean isLocal = LocalCluster.isLocalCluster(directory.path);
+                if (hosts.size() != (isLocal ? 0 : NodeId.REPLICA_COUNT)) {
+                    throw createUsageError(
+                            isLocal ? "A local cluster takes no --hosts." : "--hosts must list 3 hosts.");
+                }
+                HubClient hubs = client.createHubClient();
+                int store = requestedStore != null ? requestedStore : findNextStore(hubs);
+                int region = Objects.requireNonNullElse(requestedRegion, Regions.getDefaultRegion(store));
+                hubs.openStore(store);
+                if (isLocal) {
+                    directory.openCluster().addStore(store, region);
+                    hubs.waitForPropagation();
+                } else {
+                    writeNodes(client.getDeployment(), store, region);
+                }
+                printStore(store, isLocal);
+            }
+        }
+
+        private static int findNextStore(HubClient hubs) {
+            return 1
+                    + hubs.listStores().stream()
+                            .mapToInt(HubClient.Store::store)
+                            .max()
+                            .orElse(0);
+        }
+
+        private void writeNodes(Deployment deployment, int store, int region) throws IOException {
+            if (!deployment.getStores().contains(store)) {
+                int basePort = deployment
+                        .getNode(NodeId.ofHub(1, 1))
+                        .httpListenAddress()
+                        .port();
+                directory
+                        .getDirectory()
+                        .addStore(new HostLayout(basePort, deployment.nodes()).placeStore(store, region, hosts, 0));
+            }
+        }
+
+        private void printStore(int store, boolean isRunning) throws IOException {
+            try (DeploymentClient client = directory.openClient()) {
+                AddedStore added = new AddedStore(
+                        store,
+                        client.getDeployment().getNode(NodeId.ofStore(store, 1)).region(),
+                        client.createStoreClient(store).getUrls(),
+                        client.getTillToken(store));
+                if (isJson) {
+                    printJson(added);
+                    return;
+                }
+                getOutput().printf("Store %d is open in region %d, at %s.%n", store, added.region, added.urls);
+                if (!isRunning) {
+                    getOutput().println(HostCommand.describeInstallation(directory.path));
+                }
+            }
+        }
+    }
+
+    @Command(
+            name = "retire",
+            description = {
+                "Closes a store for good: it stops selling, reports its last sales, and returns its slices to the pool.",
+                "Its history stays at the hubs. In a local cluster its nodes are stopped, and their data stays."
+            },
+            footer = "  escrow store retire --dir /tmp/chain --store 4")
+    static final class Retire extends BaseCommand {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Option(
+                names = "--store",
+                paramLabel = "N",
+                required = true,
+                converter = Converters.StoreNumber.class,
+                description = "The store to close.")
+        private int store;
+
+        @Option(
+                names = "--force",
+                description = "Do not wait for the store. The sales that it has not reported are never merged.")
+        private boolean isForced;
+
+        @Option(
+                names = "--timeout-seconds",
+                paramLabel = "S",
+                converter = Converters.NonNegativeNumber.class,
+                description = "How long to wait for the store. Default: 60.")
+        private double timeoutSeconds = 60;
+
+        @Override
+        void execute() throws IOException {
+            try (DeploymentClient client = directory.openClient()) {
+                HubClient hubs = client.createHubClient();
+                Duration timeout = Duration.ofMillis((long) (timeoutSeconds * 1_000));
+                if (!Polling.waitUntil(
+                        timeout, () -> hubs.retireStore(store, isForced) && (isForced || isArchived(hubs)))) {
+                    throw new CommandException("store " + store + " is closing, but has not yet returned its slices and"
+                            + " history; its mode is " + hubs.getStore(store).mode() + ". Repeat this command when it"
+                            + " is connected, or add --force if it is lost for good.");
+                }
+                removeNodes(client.getDeployment());
+                getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
+            }
+        }
+
+        private boolean isArchived(HubClient hubs) {
+            HubClient.Store view = hubs.getStore(store);
+            return view.archivedPosition() >= view.mergedPosition();
+        }
+
+        private void removeNodes(Deployment deployment) throws IOException {
+            if (!deployment.getStores().contains(store)) {
+                return;
+            }
+            List<NodeId> storeNodes = NodeId.ofStore(store, 1).getGroupMembers();
+            if (LocalCluster.isLocalCluster(directory.path)) {
+                directory.openCluster().stopNodes(storeNodes);
+            }
+            directory.getDirectory().removeStore(store);
+        }
+    }
+}

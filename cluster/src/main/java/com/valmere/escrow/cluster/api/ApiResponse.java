@@ -1,0 +1,50 @@
+package com.valmere.escrow.cluster.api;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.runtime.http.Json;
+import java.net.URI;
+import java.net.http.HttpHeaders;
+import java.nio.charset.StandardCharsets;
+import tools.jackson.databind.JsonNode;
+
+/** A complete HTTP response from a node. */
+public record ApiResponse(URI url, int status, HttpHeaders headers, byte[] body) {
+    public JsonNode parseJson() {
+        return Json.MAPPER.readTree(body);
+    }
+
+    public String getText() {
+        return new String(body, StandardCharsets.UTF_8);
+    }
+
+    /** Returns the {@code code} of a problem document. */
+    public String getProblemCode() {
+        return parseJson().path("code").asString();
+    }
+
+    public boolean isSuccess() {
+        return status / 100 == 2;
+    }
+
+    /** Returns whether the outcome is unknown, so that the same request must be sent again. */
+    public boolean isRetryable() {
+        return status == 429 || status >= 500;
+    }
+
+    /** Returns the JSON body of a 2xx response, and throws a {@link CommandException} for any other. */
+    public JsonNode requireSuccess() {
+        if (status == 401 || status == 403) {
+            throw new CommandException(url + " rejected the token with status " + status
+                    + ". Pass a current token that permits this request.");
+        }
+        if (!isSuccess()) {
+            throw new CommandException(toString());
+        }
+        return parseJson();
+    }
+
+    @Override
+    public String toString() {
+        return url + " answered " + status + ": " + getText();
+    }
+}

@@ -1,0 +1,13 @@
+package com.valmere.escrow.cluster.config;
+
+import com.valmere.escrow.runtime.NodeId;
+
+/** A region is a hub and the stores that prefer it. It has its hub's number. */
+public final class Regions {
+    private Regions() {}
+
+    /** Deals the stores to the regions in turn. */
+    public static int getDefaultRegion(int store) {
+        return 1 + (store - 1) % NodeId.REPLICA_COUNT;
+    }
+}

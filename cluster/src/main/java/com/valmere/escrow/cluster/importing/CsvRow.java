@@ -1,0 +1,153 @@
+package com.valmere.escrow.cluster.importing;
+
+import com.valmere.escrow.protocol.Skus;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+
+/** Reads typed values from one data row. Where a value has two readings, it is rejected and never guessed. */
+record CsvRow(CsvHeader header, CsvRecord record) {
+    private static final int MAX_QUOTED_VALUE_LENGTH = 80;
+    private static final int MAX_PLAIN_DIGIT_COUNT = 18;
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+    private static final String TEXT_FORMAT_ADVICE =
+            "Format the column as text, restore its values from their source, and save the file again.";
+
+    /** "1E5" may be a real sku, but no spreadsheet writes an exponent without a sign or a fraction. */
+    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+[eE][+-]?|[eE]\\+)\\d+");
+
+    private static final Pattern FORMATTED_BARCODE = Pattern.compile("\\d{8,}[.,]0+|\\d{1,3}([.,]\\d{3}){3,}");
+    /** One comma or period before three digits separates thousands in one locale, and decimals in another. */
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+
+    private static final Pattern GROUPED_NUMBER =
+            Pattern.compile("[1-9]\\d{0,2}([.,'’ \\u00A0\\u202F])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("\\d{1,30}([.,]\\d{1,30})?|[.,]\\d{1,30}");
+
+    long getLineNumber() {
+        return record.getStartingLineNumber();
+    }
+
+    /** Returns the value without surrounding spaces, or "" if the row is too short. */
+    String getText(String column) {
+        String text = stripSpaces(getField(column));
+        if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw createError(
+                    column,
+                    "has bytes that are not in the file's encoding. Save the file as UTF-8, or name its encoding,"
+                            + " for example with --encoding windows-1252.");
+        }
+        return text;
+    }
+
+    /** Returns a sku or an account number, and rejects one that a spreadsheet has turned into a number. */
+    String getIdentifier(String column) {
+        String text = getText(column);
+        if (text.length() > 3 && text.startsWith("=\"") && text.endsWith("\"")) {
+            // The formula with which exports protect leading zeros.
+            text = text.substring(2, text.length() - 1);
+        }
+        if (text.isEmpty()) {
+            throw createError(column, "is empty.");
+        }
+        if (Skus.isAllDigits(text)) {
+            return text;
+        }
+        if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
+            throw createError(
+                    column, "is in scientific notation, so a spreadsheet has lost its digits. " + TEXT_FORMAT_ADVICE);
+        }
+        if (FORMATTED_BARCODE.matcher(text).matches()) {
+            throw createError(column, "was formatted as a number. " + TEXT_FORMAT_ADVICE);
+        }
+        return text;
+    }
+
+    String getSku(String column) {
+        String sku = getIdentifier(column);
+        if (sku.length() > Skus.MAX_LENGTH || sku.chars().anyMatch(Character::isISOControl)) {
+            throw createError(
+                    column, "must have at most " + Skus.MAX_LENGTH + " characters, and no control character.");
+        }
+        return sku;
+    }
+
+    long getInteger(String column, long minimum, long maximum) {
+        String text = getText(column);
+        if (!text.isEmpty() && text.length() <= MAX_PLAIN_DIGIT_COUNT && Skus.isAllDigits(text)) {
+            long value = Long.parseLong(text);
+            if (value >= minimum && value <= maximum) {
+                return value;
+            }
+        }
+        BigDecimal value = getDecimal(column, minimum, maximum);
+        if (value.stripTrailingZeros().scale() > 0) {
+            throw createError(column, "must be a whole number.");
+        }
+        return value.longValueExact();
+    }
+
+    BigDecimal getDecimal(String column, long minimum, long maximum) {
+        String text = getText(column);
+        boolean isNegative = text.startsWith("-") || text.startsWith("−");
+        BigDecimal magnitude = parseMagnitude(column, isNegative || text.startsWith("+") ? text.substring(1) : text);
+        BigDecimal value = isNegative ? magnitude.negate() : magnitude;
+        if (value.compareTo(BigDecimal.valueOf(minimum)) < 0 || value.compareTo(BigDecimal.valueOf(maximum)) > 0) {
+            String range = "from " + minimum + " to " + maximum + ".";
+            throw createError(column, isNegative ? "is negative. It must be " + range : "must be " + range);
+        }
+        return value;
+    }
+
+    InvalidRowException createError(String column, String reason) {
+        String value = getField(column).replaceAll("\\p{Cntrl}", " ");
+        String excerpt =
+                value.length() > MAX_QUOTED_VALUE_LENGTH ? value.substring(0, MAX_QUOTED_VALUE_LENGTH) + "..." : value;
+        return new InvalidRowException(
+                "line " + getLineNumber() + ", column " + column + ", value \"" + excerpt + "\": " + reason);
+    }
+
+    InvalidRowException createConflictError(String column, long firstLineNumber) {
+        return createError(column, "is also on line " + firstLineNumber + ", with other values. Keep one of the rows.");
+    }
+
+    private BigDecimal parseMagnitude(String column, String text) {
+        if (AMBIGUOUS_NUMBER.matcher(text).matches()) {
+            throw createError(
+                    column,
+                    "is ambiguous: the mark may separate thousands or decimals. Save numbers without thousands"
+                            + " separators, and with other than three decimals.");
+        }
+        String ungrouped = GROUPED_NUMBER.matcher(text).matches()
+                ? text.replace(text.replaceAll("\\d", "").substring(0, 1), "")
+                : text;
+        if (!PLAIN_NUMBER.matcher(ungrouped).matches()) {
+            throw createError(column, "must be a number in plain digits, such as 1200.");
+        }
+        return new BigDecimal(ungrouped.replace(',', '.'));
+    }
+
+    private String getField(String column) {
+        int index = header.getFieldIndex(column);
+        return index < record.getFieldCount() ? record.getField(index) : "";
+    }
+
+    /** Unlike {@link String#strip}, also removes the no-break and zero-width spaces that come with pasted text. */
+    private static String stripSpaces(String text) {
+        int start = 0;
+        int end = text.length();
+        while (start < end && isSpace(text.charAt(start))) {
+            start++;
+        }
+        while (start < end && isSpace(text.charAt(end - 1))) {
+            end--;
+        }
+        return text.substring(start, end);
+    }
+
+    private static boolean isSpace(char character) {
+        return Character.isWhitespace(character)
+                || Character.isSpaceChar(character)
+                || Character.getType(character) == Character.FORMAT;
+    }
+}

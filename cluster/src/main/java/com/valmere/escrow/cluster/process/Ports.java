@@ -1,0 +1,33 @@
+package com.valmere.escrow.cluster.process;
+
+import com.valmere.escrow.transport.Address;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+
+/** Probes TCP ports of this machine. */
+public final class Ports {
+    private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+    private Ports() {}
+
+    public static boolean canBind(Address address) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(address.resolve());
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    static boolean acceptsConnections(Address address) {
+        try (Socket socket = new Socket()) {
+            boolean isWildcard = address.resolve().getAddress().isAnyLocalAddress();
+            socket.connect((isWildcard ? Address.ofLoopback(address.port()) : address).resolve(), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}
