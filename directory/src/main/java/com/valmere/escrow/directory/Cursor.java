@@ -8,7 +8,7 @@ package com.valmere.escrow.directory;
  * changes just after {@code ledgerIndex}. So a transfer never restarts because a link flapped or a server merged its
  * files. An allowance may then be newer than the directory's index says, but never older.
  *
- * @param isFull whether the unfinished segment is a full one, which only pages of full segments can continue
+ * @param isFull whether the unfinished segment is a full one; only pages of the same kind can continue it
  * @param pendingIndex the index that finishing it reaches: the least of its pages'
  */
 record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex) {
@@ -16,11 +16,10 @@ record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex
         return new Cursor(ledgerIndex, 0, false, Long.MAX_VALUE);
     }
 
-    /** Returns whether {@code page} starts a full segment that displaces an unfinished segment of changes. */
+    /** Returns whether {@code page} starts a segment that displaces an unfinished one of the other kind. */
     boolean isRestartedBy(Page page) {
         return afterKey != 0
-                && !isFull
-                && page.getFromIndex() == 0
+                && isFull != (page.getFromIndex() == 0)
                 && at(ledgerIndex).isContinuedBy(page);
     }
 
