@@ -24,6 +24,7 @@
     <module>store</module>
     <module>hub</module>
     <module>client</module>
+    <module>traffic</module>
     <module>cluster</module>
     <module>simulation</module>
     <module>bench</module>

@@ -21,6 +21,15 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-traffic</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

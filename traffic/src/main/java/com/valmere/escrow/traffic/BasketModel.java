@@ -1,0 +1,22 @@
+package com.valmere.escrow.traffic;
+
+import com.valmere.escrow.protocol.Line;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** What customers buy. Implementations are immutable. */
+public interface BasketModel {
+    /** How long the stock of a product that is not scarce lasts. */
+    long STOCK_DURATION_SECONDS = 7 * 24 * 3_600;
+
+    List<Product> getProducts();
+
+    /** Returns the baskets of one store. Equal arguments give equal baskets. */
+    Source createSource(int store, SplittableRandom random);
+
+    /** A sequence of baskets, confined to one thread. */
+    interface Source {
+        /** Returns the next basket, whose item keys are product indexes. Popularity drifts with {@code elapsedMs}. */
+        List<Line> createBasket(long elapsedMs);
+    }
+}

@@ -1,0 +1,39 @@
+package com.valmere.escrow.traffic;
+
+import com.valmere.escrow.protocol.Keys;
+import java.util.SplittableRandom;
+
+/**
+ * The loyalty accounts of generated traffic, indexed from 0 and assigned to home stores in turn. A store is home to at
+ * most as many members as in the full chain; further accounts have no home store.
+ */
+public record Members(int accountCount, int storeCount) {
+    /** 12 million accounts over 1,800 stores. */
+    public static final int ACCOUNTS_PER_STORE = 6_667;
+
+    public static final int NO_HOME_STORE = 0;
+
+    private static final double HOME_STORE_SHARE = 0.78;
+    private static final long FIRST_ACCOUNT_NUMBER = 7_000_000_000L;
+
+    public String getAccount(int index) {
+        return Long.toString(FIRST_ACCOUNT_NUMBER + index);
+    }
+
+    /** Returns the opening balance. It covers ten redemptions or more, and members earn more than they redeem. */
+    public long getPoints(int index) {
+        return 5_000 + index % 101 * 150L;
+    }
+
+    public int getHomeStore(int index) {
+        return index / storeCount < ACCOUNTS_PER_STORE ? 1 + index % storeCount : NO_HOME_STORE;
+    }
+
+    /** Returns the account key of a customer of {@code store}. Requires at least one account. */
+    long drawAccountKey(int store, SplittableRandom random) {
+        int homeAccountCount = Math.min(ACCOUNTS_PER_STORE, Math.ceilDiv(accountCount - store + 1, storeCount));
+        boolean isAtHome = homeAccountCount > 0 && random.nextDouble() < HOME_STORE_SHARE;
+        int index = isAtHome ? store - 1 + storeCount * random.nextInt(homeAccountCount) : random.nextInt(accountCount);
+        return Keys.ofAccount(getAccount(index));
+    }
+}
