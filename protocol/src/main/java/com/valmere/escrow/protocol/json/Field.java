@@ -5,8 +5,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The member names of request bodies. A set of fields is an {@code int} with one bit for each. */
-enum Field {
+/** The member names of request bodies. A set of fields is a {@code long} with one bit for each. */
+public enum Field {
     TILL,
     SEQUENCE,
     REFERENCE,
@@ -26,7 +26,22 @@ enum Field {
     STORE,
     RESTOCK,
     REASON,
-    SUPPLIER;
+    SUPPLIER,
+    ROWS,
+    NAME,
+    UNIT,
+    STOCK,
+    POINTS,
+    HOME_STORE,
+    UNITS_PER_DAY,
+    OVERSELL_LIMIT,
+    BLOCKED,
+    ALLOCATION,
+    FORCE,
+    ROAMING_ALLOWANCE_CAP,
+    RECLAIM_POLICY,
+    STATE,
+    NOTE;
 
     private static final Map<String, Field> BY_NAME = new HashMap<>();
 
@@ -39,14 +54,19 @@ enum Field {
     final String jsonName = name().toLowerCase(Locale.ROOT);
 
     @SuppressWarnings("EnumOrdinal") // The bit is never stored or sent.
-    final int bit = 1 << ordinal();
+    final long bit = 1L << ordinal();
 
     static @Nullable Field findByName(String name) {
         return BY_NAME.get(name);
     }
 
-    static int toSet(Field... fields) {
-        int set = 0;
+    /** Returns whether null is a value of this field. Otherwise it stands for an absent member. */
+    boolean isNullable() {
+        return this == OVERSELL_LIMIT;
+    }
+
+    public static long toSet(Field... fields) {
+        long set = 0;
         for (Field field : fields) {
             set |= field.bit;
         }

@@ -75,7 +75,7 @@ public final class OperationParser {
         return Keys.ofGiftCard(requireNonNull(RequestFields.parse(body, GIFT_CARD_LOOKUP, catalog).code));
     }
 
-    private static Schema createWriteSchema(int requiredFields, int optionalFields) {
+    private static Schema createWriteSchema(long requiredFields, long optionalFields) {
         return new Schema(
                 requiredFields | Field.toSet(Field.TILL, Field.SEQUENCE),
                 optionalFields | Field.toSet(Field.REFERENCE, Field.BUSINESS_DATE));

@@ -1,7 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
@@ -98,7 +97,7 @@ final class RequestFields {
             case SKU -> sku = reader.readText(1, Skus.MAX_LENGTH);
             case QUANTITY -> quantity = reader.readInteger(1, Limits.MAX_QUANTITY);
             case UNIT_PRICE -> unitPrice = reader.readInteger(0, Limits.MAX_QUANTITY);
-            case ACCOUNT -> accountKey = readAccountKey(reader);
+            case ACCOUNT -> accountKey = reader.readAccountKey();
             case EARN_POINTS -> earnPoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case REDEEM_POINTS -> redeemPoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case REVERSE_POINTS -> reversePoints = reader.readInteger(0, Limits.MAX_QUANTITY);
@@ -112,8 +111,9 @@ final class RequestFields {
             }
             case STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
             case RESTOCK -> restock = reader.readBoolean();
-            case REASON -> isFound = readIsFound(reader);
+            case REASON -> isFound = reader.readChoice("delivery", "found").equals("found");
             case SUPPLIER -> supplier = reader.readText(1, Limits.MAX_TEXT_LENGTH);
+            default -> throw new IllegalStateException("no store request has the field " + field);
         }
     }
 
@@ -138,21 +138,5 @@ final class RequestFields {
         return reader.isAtInteger()
                 ? Long.toString(reader.readInteger(Long.MIN_VALUE, Long.MAX_VALUE))
                 : reader.readText(1, Limits.MAX_TILL_LENGTH);
-    }
-
-    private static long readAccountKey(StrictJsonReader reader) {
-        String account = reader.readText(1, Keys.MAX_ACCOUNT_LENGTH);
-        if (!Keys.isValidAccount(account)) {
-            throw reader.createError("must contain only digits");
-        }
-        return Keys.ofAccount(account);
-    }
-
-    private static boolean readIsFound(StrictJsonReader reader) {
-        return switch (reader.readText(1, Limits.MAX_TEXT_LENGTH)) {
-            case "delivery" -> false;
-            case "found" -> true;
-            default -> throw reader.createError("must be \"delivery\" or \"found\"");
-        };
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
+import com.valmere.escrow.protocol.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,21 +16,21 @@ import tools.jackson.core.json.JsonFactory;
  * Reads typed values from one JSON document, without coercion. Each {@code read} method consumes the value at the
  * current token. It never skips a value, so nesting is bounded by the schema that the caller follows.
  */
-final class StrictJsonReader {
+public final class StrictJsonReader {
     private static final JsonFactory FACTORY = new JsonFactory();
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
 
     private final JsonParser parser;
 
     /** The fields that an object must have, and those that it may have besides. */
-    record Schema(int requiredFields, int optionalFields) {}
+    public record Schema(long requiredFields, long optionalFields) {}
 
     private StrictJsonReader(JsonParser parser) {
         this.parser = parser;
     }
 
     /** Runs {@code rootReader} at the first token of {@code body}, and checks that nothing follows the root value. */
-    static void readDocument(byte[] body, Consumer<StrictJsonReader> rootReader) {
+    public static void readDocument(byte[] body, Consumer<StrictJsonReader> rootReader) {
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body)) {
             StrictJsonReader reader = new StrictJsonReader(parser);
             try {
@@ -49,13 +50,13 @@ final class StrictJsonReader {
     }
 
     /** Calls {@code valueReader} at the value of each member. A null value counts as an absent member. */
-    void readObject(Schema schema, Consumer<Field> valueReader) {
+    public void readObject(Schema schema, Consumer<Field> valueReader) {
         if (!parser.hasToken(JsonToken.START_OBJECT)) {
             throw createError("must be a JSON object");
         }
-        int allowedFields = schema.requiredFields() | schema.optionalFields();
-        int seenFields = 0;
-        int missingFields = schema.requiredFields();
+        long allowedFields = schema.requiredFields() | schema.optionalFields();
+        long seenFields = 0;
+        long missingFields = schema.requiredFields();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             Field field = Field.findByName(name);
             if (field == null || (allowedFields & field.bit) == 0) {
@@ -65,7 +66,7 @@ final class StrictJsonReader {
                 throw createError("appears twice");
             }
             seenFields |= field.bit;
-            if (parser.nextToken() != JsonToken.VALUE_NULL) {
+            if (parser.nextToken() != JsonToken.VALUE_NULL || field.isNullable()) {
                 missingFields &= ~field.bit;
                 valueReader.accept(field);
             }
@@ -79,7 +80,7 @@ final class StrictJsonReader {
     }
 
     /** Calls {@code elementReader} at each element. */
-    void readArray(Runnable elementReader) {
+    public void readArray(Runnable elementReader) {
         if (!parser.hasToken(JsonToken.START_ARRAY)) {
             throw createError("must be an array");
         }
@@ -92,7 +93,7 @@ final class StrictJsonReader {
         return parser.hasToken(JsonToken.VALUE_NUMBER_INT);
     }
 
-    long readInteger(long min, long max) {
+    public long readInteger(long min, long max) {
         if (isAtInteger() && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
             long value = parser.getLongValue();
             if (value >= min && value <= max) {
@@ -102,7 +103,34 @@ final class StrictJsonReader {
         throw createError("must be an integer from " + min + " to " + max);
     }
 
-    boolean readBoolean() {
+    public boolean isAtNull() {
+        return parser.hasToken(JsonToken.VALUE_NULL);
+    }
+
+    public double readNumber(long min, long max) {
+        if (parser.currentToken().isNumeric() && parser.getDoubleValue() >= min && parser.getDoubleValue() <= max) {
+            return parser.getDoubleValue();
+        }
+        throw createError("must be a number from " + min + " to " + max);
+    }
+
+    /** Reads text that equals one of {@code choices}. */
+    public String readChoice(String... choices) {
+        if (parser.hasToken(JsonToken.VALUE_STRING) && Arrays.asList(choices).contains(parser.getString())) {
+            return parser.getString();
+        }
+        throw createError("must be \"" + String.join("\" or \"", choices) + "\"");
+    }
+
+    public long readAccountKey() {
+        String account = readText(1, Keys.MAX_ACCOUNT_LENGTH);
+        if (!Keys.isValidAccount(account)) {
+            throw createError("must contain only digits");
+        }
+        return Keys.ofAccount(account);
+    }
+
+    public boolean readBoolean() {
         if (!parser.currentToken().isBoolean()) {
             throw createError("must be true or false");
         }
@@ -110,7 +138,7 @@ final class StrictJsonReader {
     }
 
     /** Reads text that survives a round trip through UTF-8 and is safe to log. */
-    String readText(int minLength, int maxLength) {
+    public String readText(int minLength, int maxLength) {
         String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString() : null;
         if (text == null || text.length() < minLength || text.length() > maxLength) {
             throw createError("must be text of " + minLength + " to " + maxLength + " characters");
@@ -127,7 +155,7 @@ final class StrictJsonReader {
     }
 
     /** Returns an error about the value at the current token. */
-    InvalidRequestException createError(String reason) {
+    public InvalidRequestException createError(String reason) {
         return InvalidRequestException.ofField(getPath(), reason);
     }
 
@@ -158,7 +186,7 @@ final class StrictJsonReader {
         return parentPath.isEmpty() ? name : parentPath + "." + name;
     }
 
-    private static List<String> listNames(int fields) {
+    private static List<String> listNames(long fields) {
         return Arrays.stream(Field.values())
                 .filter(field -> (fields & field.bit) != 0)
                 .map(field -> field.jsonName)

@@ -1,5 +1,6 @@
 package com.valmere.escrow.runtime.http;
 
+import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -98,6 +99,10 @@ public final class Router implements Routes {
             return switch (failure) {
                 case CompletionException wrapper when wrapper.getCause() != null -> describeFailure(wrapper.getCause());
                 case Problem problem -> problem.toResponse();
+                case InvalidRequestException e ->
+                    new Problem(e.getStatus(), e.getCode(), String.valueOf(e.getMessage()))
+                            .addMember("field", e.getField())
+                            .toResponse();
                 case UnavailableException e ->
                     new Problem(503, "no_quorum", String.valueOf(e.getMessage())).toResponse();
                 default -> {
