@@ -1,29 +1,97 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.api.HubApi;
+import com.valmere.escrow.hub.archive.ArchiveService;
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.outbox.Outbox;
+import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.routing.LedgerRouter;
+import com.valmere.escrow.hub.routing.LedgerServer;
+import com.valmere.escrow.hub.routing.ShardLeaders;
+import com.valmere.escrow.hub.session.Gateway;
+import com.valmere.escrow.hub.session.SessionService;
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One hub process: a replica of one ledger shard, and the services around it. Confined to its event loop. */
 public final class HubNode implements Node {
-    private HubNode() {}
+    record Status(
+            String node,
+            int hub,
+            int shard,
+            int shardCount,
+            boolean isLeader,
+            @Nullable String leader,
+            boolean isReady,
+            long ledgerIndex) {}
 
+    private final NodeContext context;
+    private final Ledger ledger;
+    private final Replica<CommandResult> replica;
+    private final LedgerRouter router;
+    private final ArchiveService archive;
+
+    private HubNode(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
+        this.context = context;
+        this.ledger = new Ledger(context.id().group(), context.shardCount(), settings.initialStoreCount());
+        this.replica = replicaFactory.startReplica(ledger);
+
+        CommandSubmitter submitter = new CommandSubmitter(context, replica);
+        SessionService sessions = new SessionService(context, ledger, replica, submitter);
+        ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
+        LedgerServer server = new LedgerServer(ledger, replica, submitter, sessions::listLinks, () -> 0);
+        this.router = new LedgerRouter(context, leaders, server);
+        this.archive = ArchiveService.start(context, router);
+
+        Gateway.start(context, leaders, router);
+        Outbox.start(context, ledger, replica, submitter, settings);
+        new LedgerMetrics(context.metrics(), ledger).registerGauges();
+    }
+
+    /** Restores the shard from the disk, and starts every service. */
     public static HubNode start(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
-        return new HubNode();
+        return new HubNode(context, replicaFactory, settings);
     }
 
     @Override
-    public void registerRoutes(Routes routes) {}
+    public void registerRoutes(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/status",
+                Routes.Access.READ,
+                _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
+        HubApi.registerRoutes(routes, context, router, archive::getArchivedPositions);
+        archive.registerRoutes(routes);
+    }
 
     @Override
     public boolean isReady() {
-        return false;
+        return replica.isReady();
     }
 
     @Override
     public CompletableFuture<Void> prepareShutdown() {
-        return CompletableFuture.completedFuture(null);
+        return replica.transferLeadership();
+    }
+
+    private Status getStatus() {
+        NodeId id = context.id();
+        NodeId leader = replica.getLeader();
+        return new Status(
+                id.toString(),
+                id.replica(),
+                id.group(),
+                context.shardCount(),
+                replica.isLeader(),
+                leader == null ? null : leader.toString(),
+                replica.isReady(),
+                ledger.getAppliedIndex());
     }
 }

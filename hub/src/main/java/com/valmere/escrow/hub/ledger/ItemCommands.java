@@ -81,6 +81,9 @@ record ItemCommands(
                     .setUnit(command.getUnit())
                     .build());
             catalog.publishItems(item.getIndex());
+        } else if (command.hasUnit()
+                && command.getUnit() != catalog.getLabel(item).getUnit()) {
+            return Results.ofConflict("unit cannot change, because every recorded quantity is in that unit");
         }
         if (command.hasName()) {
             catalog.rename(item, command.getName());

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -55,7 +56,7 @@ final class LedgerQueries {
             case LIST_STORE_SLICES -> listStoreSlices(query.getListStoreSlices());
             case LIST_COMPENSATIONS ->
                 result.addAllCompensations(getRecordPage(query.getListCompensations(), records.getCompensations()));
-            case LIST_ACTIONS -> result.addAllActions(getRecordPage(query.getListActions(), records.getActions()));
+            case LIST_ACTIONS -> listActions(query);
             case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.getFeedEntries()));
             case KIND_NOT_SET -> {}
         }
@@ -130,6 +131,22 @@ final class LedgerQueries {
                 result.getStoreSlicesBuilder().addKeys(item.getKey()).addQuantities(item.getHeld(session));
             }
         });
+    }
+
+    /** The cursor is a record id. */
+    private void listActions(LedgerQuery query) {
+        Page page = query.getListActions();
+        List<ExternalAction> actions = shard.records.getActions();
+        int firstIndex = Math.clamp(shard.records.getIndexAfter(page.getAfter()), 0, actions.size());
+        List<ExternalAction> found = actions.subList(firstIndex, actions.size()).stream()
+                .filter(action ->
+                        !query.hasActionState() || action.getProgress().getState() == query.getActionState())
+                .limit(page.getLimit() + 1L)
+                .toList();
+        result.addAllActions(found.subList(0, Math.min(found.size(), page.getLimit())));
+        if (found.size() > page.getLimit() && page.getLimit() > 0) {
+            result.setNext(found.get(page.getLimit() - 1).getId());
+        }
     }
 
     /** The cursor is a record id. */

@@ -1,0 +1,78 @@
+package com.valmere.escrow.hub;
+
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSummary;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.Metrics;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/** Gauges of this node's replica of its shard. They are read only when the metrics are scraped. */
+final class LedgerMetrics {
+    private final Metrics metrics;
+    private final Ledger ledger;
+
+    LedgerMetrics(Metrics metrics, Ledger ledger) {
+        this.metrics = metrics;
+        this.ledger = ledger;
+    }
+
+    void registerGauges() {
+        registerModeGauge("connected", SessionMode.SESSION_MODE_CONNECTED);
+        registerModeGauge("recovery", SessionMode.SESSION_MODE_RECOVERY);
+        registerModeGauge("partitioned", SessionMode.SESSION_MODE_PARTITIONED);
+        metrics.registerGauge(
+                "escrow_hub_open_claims",
+                "Claims that await settlement.",
+                () -> sumSessions(SessionView::getOpenClaimCount));
+        metrics.registerGauge(
+                "escrow_hub_unapplied_directives",
+                "Directives that stores have not applied.",
+                () -> sumSessions(session -> session.getLastDirective() - session.getAppliedDirective()));
+        registerSummaryGauge("items", "Items in the shard.", LedgerSummary::getItemCount);
+        registerSummaryGauge("accounts", "Accounts in the shard.", LedgerSummary::getAccountCount);
+        registerSummaryGauge("compensations", "Compensations ever recorded.", LedgerSummary::getCompensationCount);
+        registerSummaryGauge(
+                "overcommitted_keys",
+                "Keys whose slices exceed their balance.",
+                LedgerSummary::getOvercommittedKeyCount);
+        registerSummaryGauge(
+                "pending_external_actions", "External actions not yet sent.", LedgerSummary::getPendingActionCount);
+        registerSummaryGauge("merged_entries", "Report entries ever merged.", LedgerSummary::getMergedEntryCount);
+        registerSummaryGauge("borrows", "Borrows ever requested.", LedgerSummary::getBorrowCount);
+        registerSummaryGauge("grants", "Grants ever issued.", LedgerSummary::getGrantCount);
+        registerSummaryGauge("recalls", "Recalls ever issued.", LedgerSummary::getRecallCount);
+        registerSummaryGauge("state_size_bytes", "The size of the shard's state.", LedgerSummary::getStateSizeBytes);
+    }
+
+    private void registerModeGauge(String label, SessionMode mode) {
+        metrics.registerGauge(
+                "escrow_hub_sessions",
+                "Sessions of open stores, by mode.",
+                () -> sumSessions(session -> session.getMode() == mode ? 1 : 0),
+                "mode",
+                label);
+    }
+
+    private void registerSummaryGauge(String name, String help, ToLongFunction<LedgerSummary> value) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setGetSummary(Tick.getDefaultInstance())
+                .build();
+        metrics.registerGauge(
+                "escrow_hub_" + name,
+                help,
+                () -> value.applyAsLong(ledger.query(query).getSummary()));
+    }
+
+    private double sumSessions(ToLongFunction<SessionView> value) {
+        return Arrays.stream(ledger.getStores())
+                .mapToObj(store -> Objects.requireNonNull(ledger.getSession(store)))
+                .filter(session -> !session.getIsRetired())
+                .mapToLong(value)
+                .sum();
+    }
+}

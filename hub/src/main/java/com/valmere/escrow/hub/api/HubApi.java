@@ -1,0 +1,30 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.routing.LedgerRouter;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.Routes;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The ledger's HTTP endpoints. Any hub node serves them all, through a {@link LedgerRouter}, on its event loop. */
+public final class HubApi {
+    private HubApi() {}
+
+    public static void registerRoutes(
+            Routes routes,
+            NodeContext context,
+            LedgerRouter router,
+            Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
+        Shards shards = new Shards(router, context.shardCount());
+        Propagation propagation = new Propagation(context, shards, router);
+        propagation.registerRoutes(routes);
+        new ItemEndpoints(context, shards, propagation).registerRoutes(routes);
+        new BalanceEndpoints(shards).registerRoutes(routes);
+        new StoreEndpoints(shards, router, archivedPositions).registerRoutes(routes);
+        new ImportEndpoints(context.loop(), shards).registerRoutes(routes);
+        new FeedEndpoints(shards).registerRoutes(routes);
+        new ActionEndpoints(shards).registerRoutes(routes);
+        new ChainEndpoints(shards).registerRoutes(routes);
+    }
+}

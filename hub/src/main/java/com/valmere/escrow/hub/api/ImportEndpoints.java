@@ -1,0 +1,65 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.api.ImportParser.ShardCommand;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Routes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Loads batches of products, accounts and demand. A batch is validated whole, but its commands commit one by one;
+ * repeating a batch after a failure is safe, because the ledger skips the rows that it has.
+ */
+final class ImportEndpoints {
+    static final int MAX_CONCURRENT_IMPORT_COUNT = 16;
+
+    record ImportCounts(int appliedCount, int skippedCount) {}
+
+    private final EventLoop loop;
+    private final Shards shards;
+    private int runningImportCount;
+
+    ImportEndpoints(EventLoop loop, Shards shards) {
+        this.loop = loop;
+        this.shards = shards;
+    }
+
+    void registerRoutes(Routes routes) {
+        addRoute(routes, "/v1/imports/products", ImportParser::parseProducts);
+        addRoute(routes, "/v1/imports/accounts", ImportParser::parseAccounts);
+        addRoute(routes, "/v1/imports/demand", ImportParser::parseDemand);
+    }
+
+    private void addRoute(Routes routes, String path, BiFunction<ImportParser, byte[], List<ShardCommand>> parse) {
+        routes.add("POST", path, Routes.Access.ADMIN, request -> {
+            if (runningImportCount == MAX_CONCURRENT_IMPORT_COUNT) {
+                throw new Problem(
+                        429, "overloaded", "this node already runs " + runningImportCount + " import requests");
+            }
+            runningImportCount++;
+            byte[] body = request.getBody();
+            return loop.runInBackground(() -> parse.apply(new ImportParser(shards.count()), body))
+                    .thenCompose(this::submitCommands)
+                    .whenComplete((_, _) -> runningImportCount--);
+        });
+    }
+
+    private CompletableFuture<HttpResponse> submitCommands(List<ShardCommand> commands) {
+        return Shards.joinAll(commands.stream()
+                        .map(command -> shards.submit(command.shard(), command.command()))
+                        .toList())
+                .thenApply(results -> HttpResponse.ofJson(
+                        200,
+                        new ImportCounts(
+                                results.stream()
+                                        .mapToInt(CommandResult::getAppliedCount)
+                                        .sum(),
+                                results.stream()
+                                        .mapToInt(CommandResult::getSkippedCount)
+                                        .sum())));
+    }
+}

@@ -1,0 +1,217 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.routing.Callbacks;
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.SliceView;
+import com.valmere.escrow.hub.wire.Unit;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.json.Field;
+import com.valmere.escrow.protocol.json.StrictJsonReader;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.runtime.http.Routes.Access;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads, creates, blocks and adjusts items. */
+final class ItemEndpoints {
+    private static final long DEFAULT_OVERSELL_LIMIT = -1;
+    private static final long ADJUSTMENT_POLL_INTERVAL_MS = 50;
+
+    record Item(
+            String sku,
+            String name,
+            String unit,
+            long onHand,
+            long debt,
+            long sold,
+            long held,
+            long pool,
+            long compensated,
+            long oversellLimit,
+            boolean blocked,
+            long imported,
+            long adjusted) {
+        static Item of(ItemView view) {
+            return new Item(
+                    view.getSku(),
+                    view.getName(),
+                    ApiValues.formatEnum(view.getUnit(), "UNIT_"),
+                    Math.max(0, view.getBalance()),
+                    Math.max(0, -view.getBalance()),
+                    view.getSold(),
+                    view.getHeld(),
+                    view.getBalance() - view.getHeld(),
+                    view.getCompensated(),
+                    view.getOversellLimit(),
+                    view.getBlocked(),
+                    view.getImported(),
+                    view.getAdjusted());
+        }
+    }
+
+    record Slice(int store, long held, String mode, boolean hasAppliedDirectives) {
+        static Slice of(SliceView view) {
+            return new Slice(
+                    view.getStore(),
+                    view.getHeld(),
+                    StoreEndpoints.toMode(view.getMode()).getApiName(),
+                    view.getHasAppliedDirectives());
+        }
+    }
+
+    record ItemSlices(String sku, List<Slice> slices) {}
+
+    record AdjustmentReceipt(String sku, long quantity, String reason) {}
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final Pages pages;
+    private final Propagation propagation;
+
+    ItemEndpoints(NodeContext context, Shards shards, Propagation propagation) {
+        this.context = context;
+        this.shards = shards;
+        this.pages = new Pages(shards);
+        this.propagation = propagation;
+    }
+
+    void registerRoutes(Routes routes) {
+        routes.add("GET", "/v1/items", Access.READ, request -> listItems(request, LedgerQuery.Builder::setListItems));
+        routes.add(
+                "GET",
+                "/v1/overcommitted-items",
+                Access.READ,
+                request -> listItems(request, LedgerQuery.Builder::setListOvercommittedItems));
+        routes.add("GET", "/v1/items/{sku}", Access.READ, request -> readItem(request, 200));
+        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, this::putItem);
+        routes.add("GET", "/v1/items/{sku}/slices", Access.READ, this::listSlices);
+        routes.add("POST", "/v1/items/{sku}/adjustments", Access.ADMIN, this::adjustItem);
+    }
+
+    static Unit readUnit(StrictJsonReader json) {
+        return ApiValues.parseEnum(Unit.class, "UNIT_", json.readChoice("each", "gram"));
+    }
+
+    private CompletableFuture<HttpResponse> listItems(HttpRequest request, Pages.QueryKind queryKind) {
+        return pages.readKeys(request, queryKind, QueryResult::getItemsList)
+                .thenApply(page -> page.toResponse("items", Item::of));
+    }
+
+    private CompletableFuture<HttpResponse> readItem(HttpRequest request, int status) {
+        String sku = QueryParameters.getSku(request);
+        return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItem(sku), request)
+                .thenApply(result -> HttpResponse.ofJson(status, Item.of(getOnlyItem(result, sku))));
+    }
+
+    private CompletableFuture<HttpResponse> listSlices(HttpRequest request) {
+        String sku = QueryParameters.getSku(request);
+        return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItemSlices(sku), request)
+                .thenApply(result -> HttpResponse.ofJson(
+                        200,
+                        new ItemSlices(
+                                getOnlyItem(result, sku).getSku(),
+                                result.getSlicesList().stream().map(Slice::of).toList())));
+    }
+
+    private CompletableFuture<HttpResponse> putItem(HttpRequest request) {
+        PutItem.Builder put = PutItem.newBuilder().setSku(QueryParameters.getSku(request));
+        new ObjectReader()
+                .allowField(Field.NAME, json -> put.setName(json.readText(0, Limits.MAX_TEXT_LENGTH)))
+                .allowField(Field.UNIT, json -> put.setUnit(readUnit(json)))
+                .allowField(
+                        Field.OVERSELL_LIMIT,
+                        json -> put.setOversellLimit(
+                                json.isAtNull() ? DEFAULT_OVERSELL_LIMIT : json.readInteger(0, Limits.MAX_BALANCE)))
+                .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
+                .readBody(request.getBody());
+        int shard = getShard(put.getSku());
+        return shards.submit(shard, LedgerCommand.newBuilder().setPutItem(put))
+                .thenCompose(result -> propagation.awaitCommand(shard, result))
+                .thenCompose(result -> readItem(request, getStatus(result)));
+    }
+
+    static int getStatus(CommandResult result) {
+        return result.getStatus() == CommandResult.Status.STATUS_CREATED ? 201 : 200;
+    }
+
+    private CompletableFuture<HttpResponse> adjustItem(HttpRequest request) {
+        Adjustment adjustment = parseAdjustment(request);
+        int shard = getShard(adjustment.getSku());
+        // Within the session timeout, every store has either released its units or been partitioned.
+        long deadlineMs =
+                context.loop().getMonotonicTimeMs() + 2 * context.timeouts().sessionTimeoutMs();
+        HttpResponse receipt = HttpResponse.ofJson(
+                201, new AdjustmentReceipt(adjustment.getSku(), adjustment.getQuantity(), adjustment.getReason()));
+        return submitUntilDecided(shard, adjustment, deadlineMs)
+                .thenCompose(result -> propagation.awaitCommand(shard, result))
+                .thenApply(
+                        result -> result.getIsReplayed() ? receipt.withHeader("Idempotent-Replayed", "true") : receipt);
+    }
+
+    private static Adjustment parseAdjustment(HttpRequest request) {
+        Adjustment.Builder adjustment = Adjustment.newBuilder()
+                .setSku(QueryParameters.getSku(request))
+                .setIdempotencyKey(QueryParameters.getIdempotencyKey(request));
+        new ObjectReader()
+                .requireField(
+                        Field.QUANTITY,
+                        json -> adjustment.setQuantity(json.readInteger(-Limits.MAX_BALANCE, Limits.MAX_BALANCE)))
+                .requireField(Field.REASON, json -> adjustment.setReason(json.readText(1, Limits.MAX_TEXT_LENGTH)))
+                .allowField(
+                        Field.ALLOCATION,
+                        json -> adjustment.setIsEvenAllocation(
+                                json.readChoice("even", "policy").equals("even")))
+                .readBody(request.getBody());
+        if (adjustment.getQuantity() == 0) {
+            throw Problem.ofInvalidField("quantity", "must not be 0");
+        }
+        if (adjustment.getIsEvenAllocation() && adjustment.getQuantity() < 0) {
+            throw Problem.ofInvalidField("allocation", "may be \"even\" only with a positive quantity");
+        }
+        return adjustment.build();
+    }
+
+    private CompletableFuture<CommandResult> submitUntilDecided(int shard, Adjustment adjustment, long deadlineMs) {
+        return shards.submit(shard, LedgerCommand.newBuilder().setAdjustItem(adjustment))
+                .thenCompose(result -> {
+                    if (result.getStatus() != CommandResult.Status.STATUS_PENDING) {
+                        return CompletableFuture.completedFuture(result);
+                    }
+                    if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
+                        throw new Problem(
+                                503,
+                                "outcome_unknown",
+                                "the adjustment still waits for stores to release units; send the same request again");
+                    }
+                    // Only the first result tells whether an earlier HTTP request used the key.
+                    return Callbacks.delay(context.loop(), ADJUSTMENT_POLL_INTERVAL_MS)
+                            .thenCompose(_ -> submitUntilDecided(shard, adjustment, deadlineMs))
+                            .thenApply(decided -> decided.toBuilder()
+                                    .setIsReplayed(result.getIsReplayed())
+                                    .build());
+                });
+    }
+
+    private int getShard(String sku) {
+        return Skus.getShard(sku, shards.count());
+    }
+
+    private static ItemView getOnlyItem(QueryResult result, String sku) {
+        if (result.getItemsCount() == 0) {
+            throw new Problem(404, "unknown_item", "the ledger has no item with sku " + sku);
+        }
+        return result.getItems(0);
+    }
+}

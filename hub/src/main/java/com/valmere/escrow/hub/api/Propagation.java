@@ -1,0 +1,85 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.routing.Callbacks;
+import com.valmere.escrow.hub.routing.LedgerRouter;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Routes;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Waits until the connected stores have taken in a change that was made at the hub. */
+final class Propagation {
+    private static final long POLL_INTERVAL_MS = 20;
+    private static final long DEFAULT_TIMEOUT_MS = 10_000;
+    private static final long MAX_TIMEOUT_MS = 20_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final LedgerRouter router;
+
+    Propagation(NodeContext context, Shards shards, LedgerRouter router) {
+        this.context = context;
+        this.shards = shards;
+        this.router = router;
+    }
+
+    void registerRoutes(Routes routes) {
+        routes.add("GET", "/v1/propagation", Routes.Access.READ, this::awaitAllShards);
+    }
+
+    /**
+     * Completes with {@code result} once the connected stores have applied the command's directives. It waits one lease
+     * at most, after which an unreachable store no longer calls itself connected. It never fails, because the command
+     * has committed.
+     */
+    CompletableFuture<CommandResult> awaitCommand(int shard, CommandResult result) {
+        long deadlineMs =
+                context.loop().getMonotonicTimeMs() + context.timeouts().leaseMs();
+        return pollUntilZero(() -> countStoresBehindDirectives(shard, result.getLedgerIndex()), deadlineMs)
+                .handle((_, _) -> result);
+    }
+
+    private CompletableFuture<HttpResponse> awaitAllShards(HttpRequest request) {
+        long timeoutMs = QueryParameters.getInteger(request, "timeout_ms", 0, MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
+        long deadlineMs = context.loop().getMonotonicTimeMs() + timeoutMs;
+        return shards.callAll(shard -> awaitShard(shard, deadlineMs))
+                .thenApply(counts -> HttpResponse.ofJson(200, Map.of("lagging_store_count", Collections.max(counts))));
+    }
+
+    private CompletableFuture<Integer> awaitShard(int shard, long deadlineMs) {
+        return router.listLinks(shard)
+                .thenCompose(start -> pollUntilZero(
+                        () -> countStoresBehindDirectives(shard, start.getLedgerIndex())
+                                .thenCombine(countStoresBehindDirectory(shard, start), Math::max),
+                        deadlineMs));
+    }
+
+    private CompletableFuture<Integer> countStoresBehindDirectives(int shard, long ledgerIndex) {
+        LedgerQuery query =
+                LedgerQuery.newBuilder().setCountLaggingStores(ledgerIndex).build();
+        return router.query(shard, query, false).thenApply(result -> result.getLaggingStoreCount());
+    }
+
+    private CompletableFuture<Integer> countStoresBehindDirectory(int shard, LinkList start) {
+        return router.listLinks(shard).thenApply(current -> (int) current.getLinksList().stream()
+                .filter(link -> link.getMode() != SessionMode.SESSION_MODE_PARTITIONED)
+                .filter(link -> link.getDirectoryIndex() < start.getAllowanceChangeIndex())
+                .count());
+    }
+
+    private CompletableFuture<Integer> pollUntilZero(Supplier<CompletableFuture<Integer>> counter, long deadlineMs) {
+        return counter.get()
+                .thenCompose(count -> count == 0 || context.loop().getMonotonicTimeMs() >= deadlineMs
+                        ? CompletableFuture.completedFuture(count)
+                        : Callbacks.delay(context.loop(), POLL_INTERVAL_MS)
+                                .thenCompose(_ -> pollUntilZero(counter, deadlineMs)));
+    }
+}

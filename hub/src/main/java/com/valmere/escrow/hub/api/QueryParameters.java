@@ -1,0 +1,75 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.Problem;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the parameters in a request's URL and headers. A bad one is a {@link Problem} that names it. */
+public final class QueryParameters {
+    public static final int DEFAULT_LIMIT = 1_000;
+    public static final int MAX_LIMIT = 10_000;
+
+    private QueryParameters() {}
+
+    public static boolean allowsStale(HttpRequest request) {
+        String consistency = request.getQueryParameter("consistency");
+        if (consistency != null && !consistency.equals("stale")) {
+            throw Problem.ofInvalidField("consistency", "must be \"stale\" or absent");
+        }
+        return consistency != null;
+    }
+
+    public static int getLimit(HttpRequest request) {
+        return (int) getInteger(request, "limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+    }
+
+    public static long getInteger(HttpRequest request, String name, long min, long max, long defaultValue) {
+        String text = request.getQueryParameter(name);
+        return text == null ? defaultValue : parseInteger(name, text, min, max);
+    }
+
+    public static int getStore(HttpRequest request) {
+        return (int) parseInteger("store", request.getPathParameter("store"), 1, Limits.MAX_STORE_COUNT);
+    }
+
+    static String getSku(HttpRequest request) {
+        return checkText("sku", request.getPathParameter("sku"), Skus.MAX_LENGTH);
+    }
+
+    static long getAccountKey(HttpRequest request) {
+        String account = request.getPathParameter("account");
+        if (!Keys.isValidAccount(account)) {
+            throw Problem.ofInvalidField("account", "must be 1 to " + Keys.MAX_ACCOUNT_LENGTH + " digits");
+        }
+        return Keys.ofAccount(account);
+    }
+
+    static String getIdempotencyKey(HttpRequest request) {
+        return checkText("Idempotency-Key", request.getHeader("Idempotency-Key"), Limits.MAX_TEXT_LENGTH);
+    }
+
+    public static long parseInteger(String name, String text, long min, long max) {
+        try {
+            long value = Long.parseLong(text);
+            if (value >= min && value <= max) {
+                return value;
+            }
+        } catch (NumberFormatException _) {
+            // Reported below, like a value out of range.
+        }
+        throw Problem.ofInvalidField(name, "must be an integer from " + min + " to " + max);
+    }
+
+    private static String checkText(String name, @Nullable String text, int maxLength) {
+        if (text == null
+                || text.isEmpty()
+                || text.length() > maxLength
+                || text.chars().anyMatch(Character::isISOControl)) {
+            throw Problem.ofInvalidField(name, "must be 1 to " + maxLength + " characters, with no control character");
+        }
+        return text;
+    }
+}

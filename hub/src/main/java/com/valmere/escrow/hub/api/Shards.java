@@ -1,0 +1,61 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.Problem;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The ledger as the endpoints see it: one shard or all, with a refused command turned into a {@link Problem}. */
+record Shards(LedgerClient client, int count) {
+    CompletableFuture<QueryResult> query(int shard, LedgerQuery.Builder query, HttpRequest request) {
+        return client.query(shard, query.build(), QueryParameters.allowsStale(request));
+    }
+
+    /** Returns the results in shard order. */
+    CompletableFuture<List<QueryResult>> queryAll(LedgerQuery.Builder query, boolean allowStale) {
+        return callAll(shard -> client.query(shard, query.build(), allowStale));
+    }
+
+    CompletableFuture<CommandResult> submit(int shard, LedgerCommand.Builder command) {
+        return client.submit(shard, command.build()).thenApply(Shards::checkStatus);
+    }
+
+    /** The shards commit independently, so after a failure the caller must repeat {@code command}. */
+    CompletableFuture<List<CommandResult>> submitAll(LedgerCommand.Builder command) {
+        return callAll(shard -> submit(shard, command));
+    }
+
+    <T> CompletableFuture<List<T>> callAll(IntFunction<CompletableFuture<T>> call) {
+        return joinAll(IntStream.rangeClosed(1, count).mapToObj(call).toList());
+    }
+
+    static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    private static CommandResult checkStatus(CommandResult result) {
+        return switch (result.getStatus()) {
+            case STATUS_OK, STATUS_CREATED, STATUS_PENDING -> result;
+            case STATUS_NOT_FOUND -> throw createProblem(404, "not_found", result, "the ledger has no such record");
+            case STATUS_INSUFFICIENT_STOCK ->
+                throw createProblem(409, "insufficient_stock", result, "quantity would remove more than on_hand");
+            case STATUS_IDEMPOTENCY_CONFLICT ->
+                throw createProblem(
+                        422, "idempotency_conflict", result, "Idempotency-Key was already used with another request");
+            case STATUS_CONFLICT, UNRECOGNIZED ->
+                throw createProblem(409, "conflict", result, "the request does not fit the current state");
+        };
+    }
+
+    private static Problem createProblem(int status, String code, CommandResult result, String defaultDetail) {
+        return new Problem(status, code, result.getDetail().isEmpty() ? defaultDetail : result.getDetail());
+    }
+}

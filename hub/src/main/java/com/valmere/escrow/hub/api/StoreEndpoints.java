@@ -1,0 +1,187 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.routing.LedgerRouter;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.hub.wire.LinkView;
+import com.valmere.escrow.hub.wire.OpenStore;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.json.Field;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.runtime.http.Routes.Access;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Lists, opens and retires stores. A store has one session per shard, and is shown as the worst of them. */
+final class StoreEndpoints {
+    record Store(
+            int store,
+            String mode,
+            long epoch,
+            long mergedPosition,
+            long archivedPosition,
+            int openClaimCount,
+            boolean isReclaimable,
+            boolean isRetiring,
+            boolean isRetired) {}
+
+    record StorePage(List<Store> stores, @Nullable Integer next) {}
+
+    /** {@code gatewayHub} is null if no shard's current leader has heard from the store. */
+    record Link(int store, long silenceMs, @Nullable Integer gatewayHub, long reportedPosition) {}
+
+    private final Shards shards;
+    private final LedgerRouter router;
+    private final Supplier<CompletableFuture<Int2LongMap>> archivedPositions;
+
+    StoreEndpoints(Shards shards, LedgerRouter router, Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
+        this.shards = shards;
+        this.router = router;
+        this.archivedPositions = archivedPositions;
+    }
+
+    void registerRoutes(Routes routes) {
+        routes.add("GET", "/v1/stores", Access.READ, this::listStores);
+        routes.add(
+                "GET",
+                "/v1/stores/{store}",
+                Access.READ,
+                request -> readStore(request).thenApply(store -> HttpResponse.ofJson(200, store)));
+        routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
+        routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
+        routes.add("GET", "/v1/links", Access.READ, _ -> listLinks());
+    }
+
+    static Mode toMode(SessionMode mode) {
+        return switch (mode) {
+            case SESSION_MODE_CONNECTED -> Mode.CONNECTED;
+            case SESSION_MODE_RECOVERY -> Mode.RECOVERY;
+            case SESSION_MODE_PARTITIONED, UNRECOGNIZED -> Mode.PARTITIONED;
+        };
+    }
+
+    private CompletableFuture<HttpResponse> listStores(HttpRequest request) {
+        int after = (int) QueryParameters.getInteger(request, "after", 0, Limits.MAX_STORE_COUNT, 0);
+        int limit = QueryParameters.getLimit(request);
+        return readStores(request, after, limit + 1).thenApply(stores -> {
+            List<Store> page = stores.stream().limit(limit).toList();
+            return HttpResponse.ofJson(
+                    200,
+                    new StorePage(page, stores.size() > limit ? page.getLast().store() : null));
+        });
+    }
+
+    private CompletableFuture<Store> readStore(HttpRequest request) {
+        int store = QueryParameters.getStore(request);
+        return readStores(request, store - 1, 1).thenApply(stores -> {
+            if (stores.isEmpty() || stores.getFirst().store() != store) {
+                throw new Problem(404, "unknown_store", "the ledger has no store " + store);
+            }
+            return stores.getFirst();
+        });
+    }
+
+    private CompletableFuture<List<Store>> readStores(HttpRequest request, int after, int limit) {
+        LedgerQuery.Builder query = LedgerQuery.newBuilder()
+                .setListSessions(Page.newBuilder().setAfter(after).setLimit(limit));
+        return shards.queryAll(query, QueryParameters.allowsStale(request))
+                .thenCombine(archivedPositions.get(), (results, positions) -> combineShards(results, positions, limit));
+    }
+
+    private List<Store> combineShards(List<QueryResult> results, Int2LongMap positions, int limit) {
+        return results.stream()
+                .flatMap(result -> result.getSessionsList().stream())
+                .collect(Collectors.groupingBy(SessionView::getStore, TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .limit(limit)
+                .map(entry -> combineSessions(
+                        entry.getValue(), positions.get(entry.getKey().intValue())))
+                .toList();
+    }
+
+    private Store combineSessions(List<SessionView> sessions, long archivedPosition) {
+        // While a store is being opened, some shards have no session for it.
+        boolean isOpenAtAllShards = sessions.size() == shards.count();
+        Mode mode = sessions.stream()
+                .map(session -> isOpenAtAllShards ? toMode(session.getMode()) : Mode.PARTITIONED)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        long mergedPosition = sessions.stream()
+                .mapToLong(session -> isOpenAtAllShards ? session.getMergedPosition() : 0)
+                .min()
+                .orElseThrow();
+        boolean isRetired = sessions.stream().allMatch(SessionView::getIsRetired);
+        return new Store(
+                sessions.getFirst().getStore(),
+                mode.getApiName(),
+                sessions.stream().mapToLong(SessionView::getEpoch).max().orElseThrow(),
+                mergedPosition,
+                archivedPosition,
+                sessions.stream().mapToInt(SessionView::getOpenClaimCount).sum(),
+                sessions.stream().anyMatch(SessionView::getIsReclaimable),
+                !isRetired && sessions.stream().anyMatch(session -> session.getIsRetiring() || session.getIsRetired()),
+                isRetired);
+    }
+
+    private CompletableFuture<HttpResponse> openStore(HttpRequest request) {
+        OpenStore.Builder open = OpenStore.newBuilder().setStore(QueryParameters.getStore(request));
+        return shards.submitAll(LedgerCommand.newBuilder().setOpenStore(open)).thenCompose(results -> {
+            int status =
+                    results.stream().mapToInt(ItemEndpoints::getStatus).max().orElseThrow();
+            return readStore(request).thenApply(store -> HttpResponse.ofJson(status, store));
+        });
+    }
+
+    private CompletableFuture<HttpResponse> retireStore(HttpRequest request) {
+        RetireStore.Builder retire = RetireStore.newBuilder().setStore(QueryParameters.getStore(request));
+        new ObjectReader()
+                .allowField(Field.FORCE, json -> retire.setIsForced(json.readBoolean()))
+                .readBody(request.getBody());
+        return shards.submitAll(LedgerCommand.newBuilder().setRetireStore(retire))
+                .thenCompose(_ -> readStore(request))
+                .thenApply(store -> HttpResponse.ofJson(store.isRetired() ? 200 : 202, store));
+    }
+
+    private CompletableFuture<HttpResponse> listLinks() {
+        return shards.callAll(router::listLinks).thenApply(lists -> {
+            Map<Integer, Link> links = new TreeMap<>();
+            for (LinkList list : lists) {
+                list.getLinksList()
+                        .forEach(view -> links.merge(view.getStore(), toLink(view), StoreEndpoints::mergeLinks));
+            }
+            return HttpResponse.ofJson(200, Map.of("links", links.values()));
+        });
+    }
+
+    private static Link toLink(LinkView view) {
+        Integer gatewayHub = view.getGatewayHub() == 0 ? null : view.getGatewayHub();
+        return new Link(view.getStore(), view.getSilenceMs(), gatewayHub, view.getReportedPosition());
+    }
+
+    /** A leader that never heard from the store knows only a lower bound of its silence, so the longest bound counts. */
+    private static Link mergeLinks(Link first, Link second) {
+        Comparator<Link> byRelevance = Comparator.comparing((Link link) -> link.gatewayHub() == null)
+                .thenComparingLong(link -> link.gatewayHub() == null ? -link.silenceMs() : link.silenceMs());
+        Link contact = byRelevance.compare(first, second) <= 0 ? first : second;
+        long reportedPosition = Math.max(first.reportedPosition(), second.reportedPosition());
+        return new Link(first.store(), contact.silenceMs(), contact.gatewayHub(), reportedPosition);
+    }
+}

@@ -1,0 +1,75 @@
+package com.valmere.escrow.hub.outbox;
+
+import com.valmere.escrow.hub.wire.ActionProgress;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+
+/**
+ * The transitions of an external action. {@code is_attempt_open} means that the receiver may have run the action.
+ *
+ * <ul>
+ *   <li>pending to done: the receiver answered 2xx.
+ *   <li>pending to failed: the receiver rejected the action, and no attempt is open.
+ *   <li>pending to in_doubt: an attempt is open, and the receiver would not recognize another, or rejected it.
+ *   <li>pending to pending: any other result.
+ * </ul>
+ */
+final class AttemptRules {
+    /** A key that expires during an attempt is as useless as an expired one. It also allows for clock skew. */
+    static final long KEY_EXPIRY_MARGIN_MS = 60_000;
+
+    private AttemptRules() {}
+
+    /** Returns the progress to commit before an attempt. If its state is not pending, nothing may be sent. */
+    static ActionProgress beginAttempt(ActionProgress progress, Receiver receiver, long wallTimeMs) {
+        ActionProgress.Builder next = progress.toBuilder();
+        if (!progress.getIsAttemptOpen()) {
+            next.setIsAttemptOpen(true).setFirstAttemptAtMs(wallTimeMs);
+        } else if (!remembersKey(receiver, progress, wallTimeMs)) {
+            String reason = receiver.deduplicationWindowMs() == 0
+                    ? "the receiver cannot deduplicate"
+                    : "the idempotency key has expired";
+            return next.setState(State.STATE_IN_DOUBT)
+                    .setDetail("an attempt has no known outcome, and " + reason)
+                    .build();
+        }
+        return next.setAttemptCount(progress.getAttemptCount() + 1).build();
+    }
+
+    /** Returns the progress after an attempt. {@code wasOpen} is whether an earlier attempt was open. */
+    static ActionProgress finishAttempt(ActionProgress progress, boolean wasOpen, HttpSender.Result result) {
+        ActionProgress.Builder next = progress.toBuilder();
+        switch (result) {
+            case HttpSender.NotSent(String reason) ->
+                next.setIsAttemptOpen(wasOpen).setDetail("not sent: " + reason);
+            case HttpSender.Unanswered(String reason) -> next.setDetail("no answer: " + reason);
+            case HttpSender.Answered(int status) -> {
+                next.setDetail("HTTP " + status);
+                if (status / 100 == 2) {
+                    next.setState(State.STATE_DONE).setIsAttemptOpen(false);
+                } else if (isDeferral(status)) {
+                    next.setIsAttemptOpen(wasOpen);
+                } else if (!isAmbiguous(status)) {
+                    next.setState(wasOpen ? State.STATE_IN_DOUBT : State.STATE_FAILED)
+                            .setIsAttemptOpen(wasOpen);
+                }
+            }
+        }
+        return next.build();
+    }
+
+    private static boolean remembersKey(Receiver receiver, ActionProgress progress, long wallTimeMs) {
+        // A clock that was set back makes the age unknown, so a jump in either direction counts as elapsed time.
+        long keyAgeMs = Math.abs(wallTimeMs - progress.getFirstAttemptAtMs());
+        return keyAgeMs < receiver.deduplicationWindowMs() - KEY_EXPIRY_MARGIN_MS;
+    }
+
+    /** Request Timeout, Too Early and Too Many Requests: the receiver did nothing, and invites another attempt. */
+    private static boolean isDeferral(int status) {
+        return status == 408 || status == 425 || status == 429;
+    }
+
+    /** 409 answers a key whose first request is still running, and a redirect may follow a completed POST. */
+    private static boolean isAmbiguous(int status) {
+        return status / 100 != 4 || status == 409;
+    }
+}

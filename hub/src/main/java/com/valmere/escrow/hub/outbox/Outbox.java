@@ -1,0 +1,207 @@
+package com.valmere.escrow.hub.outbox;
+
+import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.outbox.DeliveryQueue.Turn;
+import com.valmere.escrow.hub.routing.Callbacks;
+import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.wire.ActionProgress;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSettings;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.Json;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the shard's pending external actions while this node leads. Every attempt is committed before it is sent, with
+ * a compare-and-set that also fences a deposed leader, so the next leader knows that the receiver may have run it. The
+ * backoff is soft state. Confined to the node's event loop.
+ */
+public final class Outbox {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
+
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final long INITIAL_BACKOFF_MS = 250;
+    private static final long MAX_BACKOFF_MS = 10_000;
+
+    private record Destination(Receiver receiver, DeliveryQueue queue) {}
+
+    private final NodeContext context;
+    private final Ledger ledger;
+    private final Replica<?> replica;
+    private final CommandSubmitter submitter;
+    private final HttpSender sender;
+    private final List<Destination> destinations = new ArrayList<>();
+    private final @Nullable Destination supplier;
+    private final @Nullable Destination webhook;
+    private final LongConsumer attemptCounter;
+
+    /** The pending actions that are queued, in an attempt, or without a receiver. */
+    private final LongOpenHashSet knownActionIds = new LongOpenHashSet();
+
+    private boolean isWebhookSettingChecked;
+
+    private Outbox(
+            NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter, HubSettings settings) {
+        this.context = context;
+        this.ledger = ledger;
+        this.replica = replica;
+        this.submitter = submitter;
+        this.sender = settings.httpSender();
+        this.supplier = addDestination(settings.supplier(), destinations);
+        this.webhook = addDestination(settings.compensationWebhook(), destinations);
+        this.attemptCounter = context.metrics()
+                .createCounter("escrow_hub_external_action_attempts_total", "Requests sent for external actions.");
+    }
+
+    public static void start(
+            NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter, HubSettings settings) {
+        Outbox outbox = new Outbox(context, ledger, replica, submitter, settings);
+        replica.addLeadershipListener(() -> outbox.isWebhookSettingChecked = false);
+        context.loop().scheduleRepeatedly(POLL_INTERVAL_MS, outbox::pollLedger);
+    }
+
+    private static @Nullable Destination addDestination(@Nullable Receiver receiver, List<Destination> destinations) {
+        if (receiver == null) {
+            return null;
+        }
+        destinations.add(new Destination(receiver, new DeliveryQueue()));
+        return destinations.getLast();
+    }
+
+    private void pollLedger() {
+        if (replica.isLeader()) {
+            updateWebhookSetting();
+            queueNewActions();
+            destinations.forEach(this::startDueAttempts);
+        }
+    }
+
+    private void updateWebhookSetting() {
+        if (isWebhookSettingChecked) {
+            return;
+        }
+        isWebhookSettingChecked = true;
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setGetSummary(Tick.getDefaultInstance())
+                .build();
+        boolean hasWebhook = webhook != null;
+        if (ledger.query(query).getSummary().getSettings().getSendsCompensationNotices() != hasWebhook) {
+            LedgerCommand command = LedgerCommand.newBuilder()
+                    .setUpdateSettings(LedgerSettings.newBuilder().setSendsCompensationNotices(hasWebhook))
+                    .build();
+            Callbacks.runAfter(
+                    context.loop(), submitter.submit(command), _ -> {}, () -> isWebhookSettingChecked = false);
+        }
+    }
+
+    private void queueNewActions() {
+        Collection<ExternalAction> pendingActions = ledger.getPendingActions();
+        // An id leaves knownActionIds at its next turn after the action ended, so equal sizes hide nothing for long.
+        if (pendingActions.size() == knownActionIds.size()) {
+            return;
+        }
+        for (ExternalAction action : pendingActions) {
+            Destination destination = action.hasSupplierCharge() ? supplier : webhook;
+            if (knownActionIds.add(action.getId()) && destination != null) {
+                destination.queue().addTurn(new Turn(action.getId(), 0, 0));
+            }
+        }
+    }
+
+    private void startDueAttempts(Destination destination) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        while (replica.isLeader()) {
+            Turn turn = destination.queue().startTurn(nowMs);
+            if (turn == null) {
+                return;
+            }
+            ExternalAction action = getPendingAction(turn.actionId());
+            if (action == null) {
+                destination.queue().finishTurn(turn);
+                knownActionIds.remove(turn.actionId());
+            } else {
+                beginAttempt(destination, action, () -> finishTurn(destination, turn));
+            }
+        }
+    }
+
+    private @Nullable ExternalAction getPendingAction(long id) {
+        return ledger.query(LedgerQuery.newBuilder().setGetAction(id).build()).getActionsList().stream()
+                .filter(action -> action.getProgress().getState() == State.STATE_PENDING)
+                .findAny()
+                .orElse(null);
+    }
+
+    private void beginAttempt(Destination destination, ExternalAction action, Runnable onFinished) {
+        ActionProgress progress = AttemptRules.beginAttempt(
+                action.getProgress(), destination.receiver(), context.loop().getWallTimeMs());
+        Runnable onCommitted = progress.getState() == State.STATE_PENDING
+                ? () -> sendRequest(destination.receiver(), action, progress, onFinished)
+                : onFinished;
+        commitProgress(action.getId(), action.getRevision(), progress, onCommitted, onFinished);
+    }
+
+    private void sendRequest(Receiver receiver, ExternalAction action, ActionProgress progress, Runnable onFinished) {
+        attemptCounter.accept(1);
+        byte[] body = Json.MAPPER.writeValueAsBytes(ActionDocuments.describeRequest(action));
+        boolean wasOpen = action.getProgress().getIsAttemptOpen();
+        Callbacks.runAfter(
+                context.loop(),
+                sender.post(receiver.url(), ActionDocuments.getIdempotencyKey(action), body),
+                result -> commitProgress(
+                        action.getId(),
+                        action.getRevision() + 1,
+                        AttemptRules.finishAttempt(progress, wasOpen, result),
+                        onFinished,
+                        onFinished),
+                onFinished);
+    }
+
+    private void commitProgress(
+            long id, int expectedRevision, ActionProgress progress, Runnable onCommitted, Runnable onNotCommitted) {
+        if (progress.getState() == State.STATE_FAILED || progress.getState() == State.STATE_IN_DOUBT) {
+            LOGGER.warn("External action {} becomes {}: {}", id, progress.getState(), progress.getDetail());
+        }
+        UpdateAction.Builder update = UpdateAction.newBuilder()
+                .setId(id)
+                .setExpectedRevision(expectedRevision)
+                .setProgress(progress);
+        Callbacks.runAfter(
+                context.loop(),
+                submitter.submit(
+                        LedgerCommand.newBuilder().setUpdateAction(update).build()),
+                result -> (result.getStatus() == CommandResult.Status.STATUS_OK ? onCommitted : onNotCommitted).run(),
+                onNotCommitted);
+    }
+
+    private void finishTurn(Destination destination, Turn turn) {
+        destination.queue().finishTurn(turn);
+        if (getPendingAction(turn.actionId()) == null) {
+            knownActionIds.remove(turn.actionId());
+        } else {
+            long dueAtMs = context.loop().getMonotonicTimeMs() + getBackoffMs(turn.failureCount());
+            destination.queue().addTurn(new Turn(turn.actionId(), turn.failureCount() + 1, dueAtMs));
+        }
+        startDueAttempts(destination);
+    }
+
+    private long getBackoffMs(int failureCount) {
+        long ceilingMs = Math.min(MAX_BACKOFF_MS, INITIAL_BACKOFF_MS << Math.min(failureCount, Integer.SIZE));
+        return context.random().nextLong(ceilingMs / 2, ceilingMs + 1);
+    }
+}

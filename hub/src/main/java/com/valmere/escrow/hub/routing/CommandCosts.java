@@ -1,0 +1,40 @@
+package com.valmere.escrow.hub.routing;
+
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.wire.Report;
+
+/** Estimates how long a command occupies its shard, in units of one merged key. */
+public final class CommandCosts {
+    /** A command that costs more than this is bulk work, and yields to the others. */
+    private static final int MAX_SMALL_COST = 1_000;
+
+    /** A new item is allocated to every store. */
+    private static final int ITEM_ROW_COST = 40;
+
+    /** A demand row is looked up by its sku, and may cause a grant. */
+    private static final int DEMAND_ROW_COST = 4;
+
+    private CommandCosts() {}
+
+    public static int getCost(Report report) {
+        return report.getSums().getKeyDeltasCount() + report.getIntentsCount() + report.getSupplierChargesCount();
+    }
+
+    static int getCost(LedgerCommand command) {
+        return switch (command.getKindCase()) {
+            case MERGE_REPORT -> getCost(command.getMergeReport());
+            case IMPORT_ITEMS -> command.getImportItems().getRowsCount() * ITEM_ROW_COST;
+            case IMPORT_ACCOUNTS -> command.getImportAccounts().getKeysCount();
+            case IMPORT_DEMAND -> command.getImportDemand().getStoresCount() * DEMAND_ROW_COST;
+            default -> 1;
+        };
+    }
+
+    public static boolean isBulk(Report report) {
+        return getCost(report) > MAX_SMALL_COST;
+    }
+
+    static boolean isBulk(LedgerCommand command) {
+        return getCost(command) > MAX_SMALL_COST;
+    }
+}

@@ -1,0 +1,107 @@
+package com.valmere.escrow.hub.routing;
+
+import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerRequest;
+import com.valmere.escrow.hub.wire.LedgerResponse;
+import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Sends ledger requests to the node that can serve them. A read is retried after any failure. A command is retried only
+ * when it is known not to have run, because a late first attempt could undo a later command. Confined to the node's
+ * event loop.
+ */
+public final class LedgerRouter implements LedgerClient {
+    /** Outlasts an election, and bounds how long an isolated hub takes to answer 503. */
+    private static final long RETRY_PERIOD_MS = 3_000;
+
+    private static final long RETRY_DELAY_MS = 50;
+    private static final long READ_TIMEOUT_MS = 1_500;
+    private static final long COMMAND_TIMEOUT_MS = 5_000;
+    private static final long BULK_COMMAND_TIMEOUT_MS = 20_000;
+
+    private final NodeContext context;
+    private final ShardLeaders leaders;
+    private final LedgerServer localServer;
+    private final Rpc<LedgerRequest, LedgerResponse> rpc;
+
+    public LedgerRouter(NodeContext context, ShardLeaders leaders, LedgerServer localServer) {
+        this.context = context;
+        this.leaders = leaders;
+        this.localServer = localServer;
+        this.rpc = new Rpc<>(context, Channel.LEDGER, LedgerRequest.parser(), LedgerResponse.parser());
+        rpc.serve((_, request) -> localServer.handleRequest(request));
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> submit(int shard, LedgerCommand command) {
+        LedgerRequest request = LedgerRequest.newBuilder().setCommand(command).build();
+        long timeoutMs = CommandCosts.isBulk(command) ? BULK_COMMAND_TIMEOUT_MS : COMMAND_TIMEOUT_MS;
+        return callLeader(shard, leader -> call(leader, request, timeoutMs), getRetryDeadlineMs())
+                .thenApply(LedgerResponse::getCommandResult);
+    }
+
+    @Override
+    public CompletableFuture<QueryResult> query(int shard, LedgerQuery query, boolean allowStale) {
+        LedgerRequest current =
+                LedgerRequest.newBuilder().setCurrentQuery(query).build();
+        if (!allowStale) {
+            return readFromLeader(shard, current).thenApply(LedgerResponse::getQueryResult);
+        }
+        LedgerRequest stale = LedgerRequest.newBuilder().setStaleQuery(query).build();
+        return call(NodeId.ofHub(context.id().replica(), shard), stale, READ_TIMEOUT_MS)
+                .exceptionallyCompose(_ -> readFromLeader(shard, current))
+                .thenApply(LedgerResponse::getQueryResult);
+    }
+
+    /** Returns what the leader of {@code shard} has heard from each store. */
+    public CompletableFuture<LinkList> listLinks(int shard) {
+        LedgerRequest request = LedgerRequest.newBuilder()
+                .setListLinks(Tick.getDefaultInstance())
+                .build();
+        return readFromLeader(shard, request).thenApply(LedgerResponse::getLinks);
+    }
+
+    private CompletableFuture<LedgerResponse> readFromLeader(int shard, LedgerRequest request) {
+        return callLeader(
+                shard,
+                leader -> call(leader, request, READ_TIMEOUT_MS).exceptionally(_ -> LedgerServer.NOT_LEADER),
+                getRetryDeadlineMs());
+    }
+
+    private CompletableFuture<LedgerResponse> callLeader(
+            int shard, Function<NodeId, CompletableFuture<LedgerResponse>> attempt, long deadlineMs) {
+        NodeId leader = leaders.getLeader(shard);
+        CompletableFuture<LedgerResponse> response =
+                leader == null ? CompletableFuture.completedFuture(LedgerServer.NOT_LEADER) : attempt.apply(leader);
+        return response.thenCompose(answer -> {
+            if (!answer.hasNotLeader()) {
+                return CompletableFuture.completedFuture(answer);
+            }
+            if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
+                throw new UnavailableException(context.id() + " cannot reach a leader of shard " + shard);
+            }
+            return Callbacks.delay(context.loop(), RETRY_DELAY_MS)
+                    .thenCompose(_ -> callLeader(shard, attempt, deadlineMs));
+        });
+    }
+
+    private CompletableFuture<LedgerResponse> call(NodeId server, LedgerRequest request, long timeoutMs) {
+        return server.equals(context.id()) ? localServer.handleRequest(request) : rpc.call(server, request, timeoutMs);
+    }
+
+    private long getRetryDeadlineMs() {
+        return context.loop().getMonotonicTimeMs() + RETRY_PERIOD_MS;
+    }
+}

@@ -1,0 +1,70 @@
+package com.valmere.escrow.hub.routing;
+
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerRequest;
+import com.valmere.escrow.hub.wire.LedgerResponse;
+import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Serves the requests of a {@link LedgerRouter} from this node's replica. Confined to the node's event loop. */
+public final class LedgerServer {
+    static final LedgerResponse NOT_LEADER =
+            LedgerResponse.newBuilder().setNotLeader(Tick.getDefaultInstance()).build();
+
+    private final Ledger ledger;
+    private final Replica<?> replica;
+    private final CommandSubmitter submitter;
+    private final Supplier<LinkList.Builder> links;
+    private final LongSupplier allowanceChangeIndex;
+
+    public LedgerServer(
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            Supplier<LinkList.Builder> links,
+            LongSupplier allowanceChangeIndex) {
+        this.ledger = ledger;
+        this.replica = replica;
+        this.submitter = submitter;
+        this.links = links;
+        this.allowanceChangeIndex = allowanceChangeIndex;
+    }
+
+    CompletableFuture<LedgerResponse> handleRequest(LedgerRequest request) {
+        if (!request.hasStaleQuery() && !replica.isLeader()) {
+            return CompletableFuture.completedFuture(NOT_LEADER);
+        }
+        return switch (request.getKindCase()) {
+            case COMMAND ->
+                submitter
+                        .submit(request.getCommand())
+                        .thenApply(result -> LedgerResponse.newBuilder()
+                                .setCommandResult(result)
+                                .build());
+            case CURRENT_QUERY -> replica.awaitReadBarrier().thenApply(_ -> runQuery(request.getCurrentQuery()));
+            case STALE_QUERY ->
+                replica.isReady()
+                        ? CompletableFuture.completedFuture(runQuery(request.getStaleQuery()))
+                        : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
+            case LIST_LINKS -> replica.awaitReadBarrier().thenApply(_ -> listLinks());
+            case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
+        };
+    }
+
+    private LedgerResponse listLinks() {
+        LinkList.Builder list = links.get()
+                .setLedgerIndex(ledger.getAppliedIndex())
+                .setAllowanceChangeIndex(allowanceChangeIndex.getAsLong());
+        return LedgerResponse.newBuilder().setLinks(list).build();
+    }
+
+    private LedgerResponse runQuery(LedgerQuery query) {
+        return LedgerResponse.newBuilder().setQueryResult(ledger.query(query)).build();
+    }
+}

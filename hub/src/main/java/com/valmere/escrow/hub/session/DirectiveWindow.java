@@ -1,0 +1,84 @@
+package com.valmere.escrow.hub.session;
+
+import com.valmere.escrow.hub.wire.SessionView;
+import java.util.ArrayDeque;
+
+/**
+ * Flow control for one session's directives: which have been sent, how many bytes of them the store has not yet
+ * applied, and for how long it has applied none.
+ */
+final class DirectiveWindow {
+    private record Batch(long lastDirective, int sizeBytes) {}
+
+    private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
+    private int unappliedSizeBytes;
+    private long epoch = -1;
+    private long appliedDirective;
+    private long sentDirective;
+
+    /** Unlike {@link #sentDirective}, this survives a {@link #rewind}. */
+    private long highestSentDirective;
+
+    private long lastProgressAtMs;
+    private long resendTimerStartMs;
+
+    /** Takes in the session's current epoch and acknowledgements. */
+    void update(SessionView session, long nowMs) {
+        if (session.getEpoch() != epoch) {
+            epoch = session.getEpoch();
+            appliedDirective = session.getAppliedDirective();
+            highestSentDirective = appliedDirective;
+            rewind();
+        } else if (session.getAppliedDirective() > appliedDirective) {
+            appliedDirective = session.getAppliedDirective();
+            sentDirective = Math.max(sentDirective, appliedDirective);
+            while (!unappliedBatches.isEmpty() && unappliedBatches.element().lastDirective() <= appliedDirective) {
+                unappliedSizeBytes -= unappliedBatches.remove().sizeBytes();
+            }
+            restartTimers(nowMs);
+        }
+    }
+
+    void recordSend(long lastDirective, int sizeBytes, long nowMs) {
+        if (highestSentDirective <= appliedDirective) {
+            lastProgressAtMs = nowMs;
+        }
+        if (unappliedBatches.isEmpty()) {
+            resendTimerStartMs = nowMs;
+        }
+        unappliedBatches.add(new Batch(lastDirective, sizeBytes));
+        unappliedSizeBytes += sizeBytes;
+        sentDirective = lastDirective;
+        highestSentDirective = Math.max(highestSentDirective, lastDirective);
+    }
+
+    /** Treats every unapplied directive as lost, so that it is sent again. */
+    void rewind() {
+        sentDirective = appliedDirective;
+        unappliedBatches.clear();
+        unappliedSizeBytes = 0;
+    }
+
+    void restartTimers(long nowMs) {
+        lastProgressAtMs = nowMs;
+        resendTimerStartMs = nowMs;
+    }
+
+    long getSentDirective() {
+        return sentDirective;
+    }
+
+    int getUnappliedSizeBytes() {
+        return unappliedSizeBytes;
+    }
+
+    /** Returns the time since the last acknowledgement or resend, or 0 if nothing is in flight. */
+    long getAcknowledgementWaitMs(long nowMs) {
+        return unappliedBatches.isEmpty() ? 0 : nowMs - resendTimerStartMs;
+    }
+
+    /** Returns how long the store has applied none of the directives sent to it, resends included. */
+    long getStallMs(long nowMs) {
+        return highestSentDirective > appliedDirective ? nowMs - lastProgressAtMs : 0;
+    }
+}

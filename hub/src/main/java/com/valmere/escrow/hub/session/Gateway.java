@@ -1,0 +1,118 @@
+package com.valmere.escrow.hub.session;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.routing.CommandCosts;
+import com.valmere.escrow.hub.routing.ShardLeaders;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.ReplyBatch;
+import com.valmere.escrow.hub.wire.ReportBatch;
+import com.valmere.escrow.hub.wire.RoutedReply;
+import com.valmere.escrow.hub.wire.RoutedReport;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.BalanceRequest;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * Routes a store's reports to the shard leaders, and their replies back. It keeps no state, and drops what it cannot
+ * route: the store repeats a report that gets no reply. Confined to the node's event loop.
+ */
+public final class Gateway {
+    private final NodeContext context;
+    private final ShardLeaders leaders;
+    private final LedgerClient ledgerClient;
+    private final PeerBatcher smallReports;
+    private final PeerBatcher bulkReports;
+    private final PeerBatcher replies;
+    private final LongConsumer unroutableReportCounter;
+    private final LongConsumer invalidReportCounter;
+
+    private Gateway(NodeContext context, ShardLeaders leaders, LedgerClient ledgerClient) {
+        this.context = context;
+        this.leaders = leaders;
+        this.ledgerClient = ledgerClient;
+        this.smallReports = new PeerBatcher(context, Channel.SHARD_REPORT);
+        this.bulkReports = new PeerBatcher(context, Channel.SHARD_BULK_REPORT);
+        this.replies = new PeerBatcher(context, Channel.SESSION);
+        this.unroutableReportCounter = createDropCounter(context, "no_leader");
+        this.invalidReportCounter = createDropCounter(context, "wrong_store_or_shard");
+    }
+
+    public static void start(NodeContext context, ShardLeaders leaders, LedgerClient ledgerClient) {
+        Gateway gateway = new Gateway(context, leaders, ledgerClient);
+        context.network().subscribe(Channel.SESSION, gateway::routeReports);
+        context.network().subscribe(Channel.SHARD_REPLY, (_, payload) -> gateway.routeReplies(payload));
+        new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
+                .serve((_, request) -> gateway.readBalance(request.getKey()));
+    }
+
+    private static LongConsumer createDropCounter(NodeContext context, String reason) {
+        return context.metrics()
+                .createCounter(
+                        "escrow_hub_gateway_dropped_reports_total",
+                        "Reports that the gateway did not route.",
+                        "reason",
+                        reason);
+    }
+
+    private void routeReports(NodeId storeNode, ByteString payload) throws InvalidProtocolBufferException {
+        for (Report report : StoreMessage.parseFrom(payload).getReportsList()) {
+            boolean isKnownShard = report.getShard() >= 1 && report.getShard() <= context.shardCount();
+            if (report.getStore() == storeNode.group() && isKnownShard) {
+                routeReport(storeNode, report);
+            } else {
+                invalidReportCounter.accept(1);
+            }
+        }
+    }
+
+    private void routeReport(NodeId storeNode, Report report) {
+        NodeId leader = leaders.getLeader(report.getShard());
+        if (leader == null) {
+            unroutableReportCounter.accept(1);
+            return;
+        }
+        ReportBatch batch = ReportBatch.newBuilder()
+                .addReports(RoutedReport.newBuilder()
+                        .setReplica(storeNode.replica())
+                        .setReport(report))
+                .build();
+        (CommandCosts.isBulk(report) ? bulkReports : smallReports).send(leader, batch.toByteString());
+    }
+
+    private void routeReplies(ByteString payload) throws InvalidProtocolBufferException {
+        for (RoutedReply reply : ReplyBatch.parseFrom(payload).getRepliesList()) {
+            replies.send(NodeId.ofStore(reply.getStore(), reply.getReplica()), reply.getHubMessage());
+        }
+    }
+
+    private CompletableFuture<BalanceResponse> readBalance(long key) {
+        if (Keys.isItem(key)) {
+            return CompletableFuture.completedFuture(BalanceResponse.getDefaultInstance());
+        }
+        LedgerQuery query = LedgerQuery.newBuilder().setGetBalance(key).build();
+        return ledgerClient
+                .query(Keys.getShard(key, context.shardCount()), query, false)
+                .thenApply(Gateway::toBalanceResponse);
+    }
+
+    private static BalanceResponse toBalanceResponse(QueryResult result) {
+        if (result.getBalancesCount() == 0 || result.getBalances(0).getIsParked()) {
+            return BalanceResponse.getDefaultInstance();
+        }
+        return BalanceResponse.newBuilder()
+                .setExists(true)
+                .setBalance(result.getBalances(0).getBalance())
+                .build();
+    }
+}

@@ -1,0 +1,160 @@
+package com.valmere.escrow.hub.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
+import com.valmere.escrow.hub.wire.ReplyBatch;
+import com.valmere.escrow.hub.wire.RoutedReply;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import java.util.ArrayDeque;
+
+/**
+ * Answers reports and pushes new directives, normally at once. Two limits apply when there are many, as after a
+ * catalogue import: a window per session, which protects the store's link, and a rate for the whole shard, which
+ * protects its event loop. Sessions share the rate round-robin, and a borrowing store is exempt from it. Confined to the
+ * node's event loop.
+ */
+final class ReplySender {
+    /** For all of a store's sessions together. A 3 Mbit/s link drains it in half a lease. */
+    private static final int STORE_WINDOW_SIZE_BYTES = 512 << 10;
+
+    private static final int RATE_BYTES_PER_MS = 50_000;
+    private static final int MAX_BURST_SIZE_BYTES = 256 << 10;
+    private static final long PACING_INTERVAL_MS = 4;
+
+    /** Less than this crosses any link in a moment, so a missing acknowledgement means a loss. */
+    private static final int SMALL_FLIGHT_SIZE_BYTES = 8 << 10;
+
+    private final NodeContext context;
+    private final Ledger ledger;
+    private final SessionMetrics metrics;
+    private final PeerBatcher batcher;
+    private final int windowSizeBytes;
+    private final ArrayDeque<StoreLink> pushQueue = new ArrayDeque<>();
+    private long budgetBytes = MAX_BURST_SIZE_BYTES;
+    private long budgetUpdatedAtMs;
+
+    ReplySender(NodeContext context, Ledger ledger, SessionMetrics metrics) {
+        this.context = context;
+        this.ledger = ledger;
+        this.metrics = metrics;
+        this.batcher = new PeerBatcher(context, Channel.SHARD_REPLY);
+        this.windowSizeBytes = STORE_WINDOW_SIZE_BYTES / context.shardCount();
+        this.budgetUpdatedAtMs = context.loop().getMonotonicTimeMs();
+    }
+
+    /** Renews the sender's lease, so this node must have confirmed its leadership since the report arrived. */
+    void answerReport(StoreLink link, ReceivedReport received) {
+        SessionView session = updateWindow(link);
+        boolean isCurrentRoute = received.route().equals(link.getRoute());
+        boolean carriesDirectives = isCurrentRoute && maySendNow(link);
+        Reply.Builder reply = createReply(link, carriesDirectives ? getSendableBytes(link, session) : 0);
+        sendReply(
+                link, received.route(), reply.setRenewalTimeMs(received.report().getSendTimeMs()));
+        if (!carriesDirectives && getSendableBytes(link, session) > 0) {
+            pushUpdate(link);
+        }
+    }
+
+    /** Sends the session's new directives or its new mode, now or when its turn comes. */
+    void pushUpdate(StoreLink link) {
+        if (maySendNow(link)) {
+            pushNow(link);
+        } else if (!link.isPushQueued) {
+            if (pushQueue.isEmpty()) {
+                context.loop().schedule(PACING_INTERVAL_MS, this::drainPushQueue);
+            }
+            link.isPushQueued = true;
+            pushQueue.add(link);
+        }
+    }
+
+    void resendIfOverdue(StoreLink link, long nowMs) {
+        long timeoutMs = link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
+                ? context.timeouts().reportIntervalMs()
+                : context.timeouts().sessionTimeoutMs() / 2;
+        if (link.window.getAcknowledgementWaitMs(nowMs) >= timeoutMs) {
+            metrics.resendCounter.accept(1);
+            link.window.rewind();
+            pushUpdate(link);
+        }
+    }
+
+    private boolean maySendNow(StoreLink link) {
+        return link.isBorrowing(context.loop().getMonotonicTimeMs()) || (pushQueue.isEmpty() && hasBudget());
+    }
+
+    private boolean hasBudget() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        budgetBytes = Math.min(MAX_BURST_SIZE_BYTES, budgetBytes + (nowMs - budgetUpdatedAtMs) * RATE_BYTES_PER_MS);
+        budgetUpdatedAtMs = nowMs;
+        return budgetBytes > 0;
+    }
+
+    private void drainPushQueue() {
+        // The budget is read once: refilled during the loop, it would never end on a slow machine.
+        boolean hasBudget = hasBudget();
+        while (hasBudget && !pushQueue.isEmpty()) {
+            StoreLink link = pushQueue.remove();
+            link.isPushQueued = false;
+            pushNow(link);
+            hasBudget = budgetBytes > 0;
+        }
+        if (!pushQueue.isEmpty()) {
+            context.loop().schedule(PACING_INTERVAL_MS, this::drainPushQueue);
+        }
+    }
+
+    private void pushNow(StoreLink link) {
+        Route route = link.getRoute();
+        SessionView session = updateWindow(link);
+        int sendableBytes = getSendableBytes(link, session);
+        if (route != null && (sendableBytes > 0 || session.getMode() != link.sentMode)) {
+            sendReply(link, route, createReply(link, sendableBytes));
+        }
+    }
+
+    private SessionView updateWindow(StoreLink link) {
+        SessionView session = requireNonNull(ledger.getSession(link.store));
+        link.window.update(session, context.loop().getMonotonicTimeMs());
+        return session;
+    }
+
+    private int getSendableBytes(StoreLink link, SessionView session) {
+        boolean hasUnsentDirectives = session.getLastDirective() > link.window.getSentDirective();
+        return hasUnsentDirectives && link.acceptsDirectives(session)
+                ? Math.max(0, windowSizeBytes - link.window.getUnappliedSizeBytes())
+                : 0;
+    }
+
+    private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes) {
+        return ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
+    }
+
+    private void sendReply(StoreLink link, Route route, Reply.Builder reply) {
+        ByteString message = HubMessage.newBuilder().addReplies(reply).build().toByteString();
+        if (reply.getDirectivesCount() > 0) {
+            long lastDirective =
+                    reply.getDirectives(reply.getDirectivesCount() - 1).getNumber();
+            link.window.recordSend(lastDirective, message.size(), context.loop().getMonotonicTimeMs());
+            budgetBytes -= message.size();
+            metrics.directiveBytesCounter.accept(message.size());
+        }
+        if (route.equals(link.getRoute())) {
+            link.sentMode = reply.getMode();
+        }
+        RoutedReply.Builder routed = RoutedReply.newBuilder()
+                .setStore(link.store)
+                .setReplica(route.replica())
+                .setHubMessage(message);
+        batcher.send(
+                route.gateway(),
+                ReplyBatch.newBuilder().addReplies(routed).build().toByteString());
+    }
+}

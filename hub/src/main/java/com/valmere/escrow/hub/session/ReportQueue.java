@@ -1,0 +1,156 @@
+package com.valmere.escrow.hub.session;
+
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.routing.Callbacks;
+import com.valmere.escrow.hub.routing.CommandCosts;
+import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each store's reports through the Raft log in arrival order, and has them answered. A store has at most one bulk
+ * report in the {@link CommandSubmitter}, so its queue serves the stores round-robin. A dropped report is repeated by
+ * its store. Confined to the node's event loop.
+ */
+final class ReportQueue {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReportQueue.class);
+
+    static final int MAX_REPORT_COUNT_PER_STORE = 8;
+    private static final int MAX_WAITING_COST = 4_000_000;
+    private static final int MAX_RENEWAL_COUNT = 100_000;
+
+    private record Renewal(StoreLink link, ReceivedReport received) {}
+
+    private final EventLoop loop;
+    private final Ledger ledger;
+    private final Replica<?> replica;
+    private final CommandSubmitter submitter;
+    private final ReplySender replySender;
+    private final SessionMetrics metrics;
+    private List<Renewal> unconfirmedRenewals = new ArrayList<>();
+    private boolean isConfirmingLeadership;
+    private int waitingCost;
+
+    ReportQueue(
+            EventLoop loop,
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            ReplySender replySender,
+            SessionMetrics metrics) {
+        this.loop = loop;
+        this.ledger = ledger;
+        this.replica = replica;
+        this.submitter = submitter;
+        this.replySender = replySender;
+        this.metrics = metrics;
+    }
+
+    void addReport(StoreLink link, ReceivedReport received) {
+        removeSupersededReports(link, received.report());
+        int cost = CommandCosts.getCost(received.report());
+        boolean mustWait = link.hasSubmittedBulkReport;
+        if (link.submittedReportCount + link.waitingReports.size() >= MAX_REPORT_COUNT_PER_STORE
+                || (mustWait && cost > MAX_WAITING_COST - waitingCost)) {
+            metrics.droppedReportCounter.accept(1);
+            return;
+        }
+        link.waitingReports.add(received);
+        waitingCost += cost;
+        processWaitingReports(link);
+    }
+
+    /** A store that gets no reply repeats its report, over the same range or a longer one. */
+    private void removeSupersededReports(StoreLink link, Report newer) {
+        while (!link.waitingReports.isEmpty()
+                && isSuperseded(link.waitingReports.getLast().report(), newer)) {
+            waitingCost -= CommandCosts.getCost(link.waitingReports.removeLast().report());
+        }
+    }
+
+    private static boolean isSuperseded(Report older, Report newer) {
+        return older.getBorrowsCount() == 0
+                && newer.getEpoch() >= older.getEpoch()
+                && newer.getStartPosition() <= older.getStartPosition()
+                && newer.getEndPosition() >= older.getEndPosition();
+    }
+
+    private void processWaitingReports(StoreLink link) {
+        while (!link.hasSubmittedBulkReport && !link.waitingReports.isEmpty()) {
+            ReceivedReport received = link.waitingReports.remove();
+            waitingCost -= CommandCosts.getCost(received.report());
+            // The ledger can judge a report only after it has applied the store's earlier ones.
+            if (link.submittedReportCount > 0 || ledger.changesState(received.report())) {
+                submitReport(link, received);
+            } else if (unconfirmedRenewals.size() < MAX_RENEWAL_COUNT) {
+                metrics.renewalCounter.accept(1);
+                unconfirmedRenewals.add(new Renewal(link, received));
+                confirmRenewals();
+            }
+        }
+    }
+
+    private void submitReport(StoreLink link, ReceivedReport received) {
+        boolean isBulk = CommandCosts.isBulk(received.report());
+        link.submittedReportCount++;
+        link.hasSubmittedBulkReport = isBulk;
+        Runnable releaseSlot = () -> {
+            link.submittedReportCount--;
+            if (isBulk) {
+                link.hasSubmittedBulkReport = false;
+                processWaitingReports(link);
+            }
+        };
+        LedgerCommand command =
+                LedgerCommand.newBuilder().setMergeReport(received.report()).build();
+        Callbacks.runAfter(
+                loop,
+                submitter.submit(command),
+                result -> {
+                    if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
+                        LOGGER.warn("Ignored a report of store {}: {}", link.store, result.getDetail());
+                    } else {
+                        metrics.committedReportCounter.accept(1);
+                        replySender.answerReport(link, received);
+                    }
+                    releaseSlot.run();
+                },
+                () -> {
+                    metrics.droppedReportCounter.accept(1);
+                    releaseSlot.run();
+                });
+    }
+
+    /** A deposed leader must not renew a lease. One read barrier rules that out for all renewals that preceded it. */
+    private void confirmRenewals() {
+        if (isConfirmingLeadership || unconfirmedRenewals.isEmpty()) {
+            return;
+        }
+        List<Renewal> renewals = unconfirmedRenewals;
+        unconfirmedRenewals = new ArrayList<>();
+        isConfirmingLeadership = true;
+        Runnable confirmNextRenewals = () -> {
+            isConfirmingLeadership = false;
+            confirmRenewals();
+        };
+        Callbacks.runAfter(
+                loop,
+                replica.awaitReadBarrier(),
+                _ -> {
+                    // A follower's barrier succeeds too, but the new leader has not heard from these stores.
+                    if (replica.isLeader()) {
+                        renewals.forEach(renewal -> replySender.answerReport(renewal.link(), renewal.received()));
+                    }
+                    confirmNextRenewals.run();
+                },
+                confirmNextRenewals);
+    }
+}

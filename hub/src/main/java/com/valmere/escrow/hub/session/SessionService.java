@@ -1,0 +1,141 @@
+package com.valmere.escrow.hub.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.routing.Callbacks;
+import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.hub.wire.ReportBatch;
+import com.valmere.escrow.hub.wire.RoutedReport;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/**
+ * The shard leader's end of every store's session. It keeps only soft state, which it discards whenever leadership
+ * changes: a new leader therefore gives every store a whole session timeout and a whole reclaim delay. Confined to the
+ * node's event loop.
+ */
+public final class SessionService {
+    private static final long SWEEP_INTERVAL_MS = 200;
+
+    /** A sweep that is this late means that the leader itself was stalled, and may not have read the reports yet. */
+    private static final long MAX_SWEEP_GAP_MS = 1_500;
+
+    private final NodeContext context;
+    private final Ledger ledger;
+    private final Replica<?> replica;
+    private final CommandSubmitter submitter;
+    private final ReplySender replySender;
+    private final ReportQueue reportQueue;
+    private final SessionTimers timers;
+    private final Int2ObjectOpenHashMap<StoreLink> links = new Int2ObjectOpenHashMap<>();
+    private long lastSweepAtMs;
+    private boolean hasSubmittedTick;
+
+    public SessionService(NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter) {
+        this.context = context;
+        this.ledger = ledger;
+        this.replica = replica;
+        this.submitter = submitter;
+        SessionMetrics metrics = new SessionMetrics(context.metrics());
+        this.replySender = new ReplySender(context, ledger, metrics);
+        this.reportQueue = new ReportQueue(context.loop(), ledger, replica, submitter, replySender, metrics);
+        this.timers = new SessionTimers(context, submitter, metrics);
+
+        context.network().subscribe(Channel.SHARD_REPORT, this::handleReports);
+        context.network().subscribe(Channel.SHARD_BULK_REPORT, this::handleReports);
+        replica.addLeadershipListener(links::clear);
+        submitter.addCommitListener(this::pushUpdates);
+        context.loop().scheduleRepeatedly(SWEEP_INTERVAL_MS, this::sweepSessions);
+        context.loop().scheduleRepeatedly(Ledger.TICK_INTERVAL_MS, this::submitTickIfNeeded);
+    }
+
+    /** Returns what this leader has heard from each store, in store order. */
+    public LinkList.Builder listLinks() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        LinkList.Builder list = LinkList.newBuilder();
+        for (int store : ledger.getStores()) {
+            list.addLinks(getLink(store).createView(requireNonNull(ledger.getSession(store)), nowMs));
+        }
+        return list;
+    }
+
+    private StoreLink getLink(int store) {
+        return links.computeIfAbsent(
+                store, _ -> new StoreLink(store, context.loop().getMonotonicTimeMs()));
+    }
+
+    private void handleReports(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
+        if (!replica.isLeader()) {
+            return;
+        }
+        for (RoutedReport routed : ReportBatch.parseFrom(payload).getReportsList()) {
+            handleReport(new ReceivedReport(new Route(gateway, routed.getReplica()), routed.getReport()));
+        }
+    }
+
+    private void handleReport(ReceivedReport received) {
+        Report report = received.report();
+        SessionView session = ledger.getSession(report.getStore());
+        if (session == null) {
+            return;
+        }
+        StoreLink link = getLink(report.getStore());
+        if (report.getEpoch() >= session.getEpoch()) {
+            link.recordContact(
+                    received,
+                    context.loop().getMonotonicTimeMs(),
+                    context.timeouts().borrowTimeoutMs());
+        }
+        reportQueue.addReport(link, received);
+    }
+
+    private void pushUpdates() {
+        if (replica.isLeader()) {
+            for (int store : ledger.drainUpdatedStores()) {
+                replySender.pushUpdate(getLink(store));
+            }
+        }
+    }
+
+    private void sweepSessions() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        boolean wasStalled = nowMs - lastSweepAtMs > MAX_SWEEP_GAP_MS;
+        lastSweepAtMs = nowMs;
+        if (!replica.isLeader()) {
+            return;
+        }
+        for (int store : ledger.getStores()) {
+            StoreLink link = getLink(store);
+            SessionView session = requireNonNull(ledger.getSession(store));
+            link.window.update(session, nowMs);
+            if (wasStalled) {
+                SessionTimers.grantGracePeriod(link, nowMs);
+            }
+            timers.checkSession(link, session, nowMs);
+            replySender.resendIfOverdue(link, nowMs);
+        }
+    }
+
+    private void submitTickIfNeeded() {
+        if (replica.isLeader() && !hasSubmittedTick && ledger.needsTick()) {
+            hasSubmittedTick = true;
+            LedgerCommand tick = LedgerCommand.newBuilder()
+                    .setTick(Tick.getDefaultInstance())
+                    .build();
+            Runnable finish = () -> hasSubmittedTick = false;
+            Callbacks.runAfter(context.loop(), submitter.submit(tick), _ -> finish.run(), finish);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package com.valmere.escrow.hub.session;
+
+import com.valmere.escrow.hub.wire.LinkView;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A shard leader's soft state of one session. The next leader starts without it. */
+final class StoreLink {
+    /** A report, and the node that awaits its reply. */
+    record ReceivedReport(Route route, Report report) {}
+
+    final int store;
+    final DirectiveWindow window = new DirectiveWindow();
+
+    // Written by ReportQueue.
+    final ArrayDeque<ReceivedReport> waitingReports = new ArrayDeque<>();
+    int submittedReportCount;
+    boolean hasSubmittedBulkReport;
+
+    // Written by ReplySender.
+    @Nullable
+    SessionMode sentMode;
+
+    boolean isPushQueued;
+
+    // Written by SessionTimers.
+    long silenceTimerStartMs;
+    long partitionedEpoch = -1;
+    long partitionedAtMs;
+    boolean hasSubmittedTimeout;
+
+    private @Nullable Route route;
+    private long routeEpoch;
+    private long lastReportAtMs;
+    private long borrowDeadlineMs;
+    private long reportedPosition;
+    private long directoryIndex;
+
+    StoreLink(int store, long nowMs) {
+        this.store = store;
+        this.lastReportAtMs = nowMs;
+        this.silenceTimerStartMs = nowMs;
+        this.borrowDeadlineMs = nowMs;
+    }
+
+    /** Records a report that is not from a fenced epoch. Its sender receives the pushed directives from now on. */
+    void recordContact(ReceivedReport received, long nowMs, long borrowTimeoutMs) {
+        Report report = received.report();
+        if (!received.route().equals(route)) {
+            route = received.route();
+            window.rewind();
+        }
+        routeEpoch = report.getEpoch();
+        lastReportAtMs = nowMs;
+        silenceTimerStartMs = nowMs;
+        reportedPosition = Math.max(reportedPosition, report.getEndPosition());
+        directoryIndex = report.getDirectoryIndex();
+        if (report.getBorrowsCount() > 0) {
+            borrowDeadlineMs = nowMs + borrowTimeoutMs;
+        }
+    }
+
+    @Nullable
+    Route getRoute() {
+        return route;
+    }
+
+    /** Returns whether the store would apply the directives of {@code session}: it must be live, in the same epoch. */
+    boolean acceptsDirectives(SessionView session) {
+        return routeEpoch == session.getEpoch() && session.getMode() != SessionMode.SESSION_MODE_PARTITIONED;
+    }
+
+    /** Returns whether a sale at the store may be waiting for a directive. */
+    boolean isBorrowing(long nowMs) {
+        return nowMs < borrowDeadlineMs;
+    }
+
+    LinkView createView(SessionView session, long nowMs) {
+        return LinkView.newBuilder()
+                .setStore(store)
+                .setMode(session.getMode())
+                .setSilenceMs(nowMs - lastReportAtMs)
+                .setGatewayHub(route == null ? 0 : route.gateway().replica())
+                .setReportedPosition(Math.max(reportedPosition, session.getCursor()))
+                .setDirectoryIndex(directoryIndex)
+                .build();
+    }
+}
