@@ -1,0 +1,137 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.protocol.Keys;
+import org.junit.jupiter.api.Test;
+
+/** Grants, recalls and reclaims. */
+class BorrowingTest {
+    private final ModelChain chain = new ModelChain(3);
+    private final ModelStore first = chain.getStore(1);
+    private final ModelStore second = chain.getStore(2);
+    private final ModelStore third = chain.getStore(3);
+
+    @Test
+    void everyStoreStartsWithAShareAndPartStaysInThePool() {
+        long key = chain.importItem(3_000);
+        chain.converge();
+
+        assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 490);
+        assertThat(chain.getItem(key).getHeld()).isEqualTo(1_470);
+    }
+
+    @Test
+    void aSliceIsRefilledBeforeItRunsOut() {
+        long key = chain.importItem(30_000);
+        chain.converge();
+
+        for (int i = 0; i < 100; i++) {
+            assertThat(first.spend(key, 100)).isTrue();
+            chain.converge();
+        }
+    }
+
+    @Test
+    void oneStoreSellsTheWholeStockWhereverItLies() {
+        long key = chain.addEvenlySplitItem(30);
+
+        assertThat(chain.sell(first, key, 31)).isFalse();
+        assertThat(first.denials).containsEntry(key, 30L);
+        assertThat(chain.sell(first, key, 30)).isTrue();
+        assertThat(chain.getItem(key).getBalance()).isZero();
+    }
+
+    @Test
+    void storesThatEachHoldOneOfTheLastTwoUnitsDoNotLivelock() {
+        long key = chain.addEvenlySplitItem(2);
+
+        chain.stores.forEach(store -> store.spendOrBorrow(key, 2));
+        chain.converge();
+
+        assertThat(chain.getItem(key).getSold()).isEqualTo(2);
+    }
+
+    @Test
+    void aSoldOutMarkerIsLiftedWhenStockReturns() {
+        long key = chain.importItem(0);
+        chain.converge();
+        chain.sell(first, key, 1);
+        assertThat(first.soldOutKeys).containsExactly(key);
+
+        second.credit(key, 1, true);
+        chain.converge();
+
+        assertThat(chain.sell(first, key, 1)).isTrue();
+    }
+
+    @Test
+    void aSilentHolderDoesNotBlockABorrowThatOthersCanCover() {
+        long key = chain.addEvenlySplitItem(30);
+        first.spend(key, 10);
+        chain.silence(second);
+
+        assertThat(chain.sell(first, key, 4)).isTrue();
+    }
+
+    @Test
+    void liveSlicesAreRecalledBeforeAnyIsReclaimed() {
+        long key = chain.addEvenlySplitItem(30);
+        chain.cut(third);
+
+        assertThat(chain.sell(first, key, 20)).isTrue();
+
+        assertThat(chain.getItem(key).getHeld()).isEqualTo(chain.getItem(key).getBalance());
+    }
+
+    @Test
+    void aSliceIsReclaimedOnlyAfterTheReclaimDelay() {
+        long key = chain.addEvenlySplitItem(30);
+        chain.silence(third);
+        chain.expireSession(third);
+        chain.sell(first, key, 20);
+        assertThat(chain.sell(first, key, 1)).isFalse();
+
+        chain.allowReclaim(third);
+        chain.converge();
+
+        assertThat(chain.sell(first, key, 10)).isTrue();
+    }
+
+    @Test
+    void aRollingStormStaysWithinTheOversellLimit() {
+        long key = chain.addEvenlySplitItem(30);
+        chain.cut(first);
+        chain.cut(second);
+        chain.apply(LedgerCommand.newBuilder()
+                .setPutItem(PutItem.newBuilder().setSku("item-0").setOversellLimit(4)));
+
+        assertThat(chain.sell(third, key, 15)).isFalse();
+        assertThat(chain.sell(third, key, 14)).isTrue();
+        assertThat(chain.sell(third, key, 1)).isFalse();
+    }
+
+    @Test
+    void aGiftCardIsNeverReclaimed() {
+        long key = Keys.ofGiftCard("code");
+        first.logIntent(key, 100);
+        chain.converge();
+        assertThat(chain.sell(second, key, 30)).isTrue();
+        chain.cut(first);
+
+        assertThat(chain.sell(second, key, 70)).isFalse();
+    }
+
+    @Test
+    void aMemberRedeemsTheWholeBalanceWhileTheHomeStoreIsCutOff() {
+        long key = Keys.ofAccount("42");
+        chain.importAccount(key, 900, 1);
+        chain.converge();
+        assertThat(first.getSlice(key)).isEqualTo(900);
+        chain.cut(first);
+
+        assertThat(chain.sell(second, key, 900)).isTrue();
+    }
+}

@@ -1,0 +1,185 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.ImportAccounts;
+import com.valmere.escrow.hub.wire.ImportItems;
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.replication.Snapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A ledger with one shard and model stores. The item with key {@code n} has the sku {@code "item-n"}. */
+final class ModelChain {
+    static final Page FIRST_PAGE = Page.newBuilder().setLimit(10_000).build();
+
+    final Ledger ledger;
+    final List<ModelStore> stores;
+
+    /** Ledgers that get every command that {@link #ledger} gets. */
+    final List<Ledger> followers = new ArrayList<>();
+
+    private final Set<ModelStore> cutStores = new HashSet<>();
+    private long index;
+    private int itemCount;
+
+    ModelChain(int storeCount) {
+        ledger = new Ledger(1, 1, storeCount);
+        stores = IntStream.rangeClosed(1, storeCount).mapToObj(ModelStore::new).toList();
+        converge();
+    }
+
+    static byte[] serialize(Snapshot snapshot) throws IOException {
+        try (snapshot) {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            snapshot.writeTo(output);
+            return output.toByteArray();
+        }
+    }
+
+    ModelStore getStore(int number) {
+        return stores.get(number - 1);
+    }
+
+    CommandResult apply(LedgerCommand.Builder builder) {
+        index++;
+        LedgerCommand command = builder.setTimeMs(index * 10).build();
+        followers.forEach(follower -> follower.apply(index, command.toByteString()));
+        return ledger.apply(index, command);
+    }
+
+    CommandResult merge(Report report) {
+        return apply(LedgerCommand.newBuilder().setMergeReport(report));
+    }
+
+    Reply createReply(ModelStore store) {
+        return ledger.createReply(store.number, 0, Integer.MAX_VALUE).build();
+    }
+
+    void tick() {
+        apply(LedgerCommand.newBuilder().setTick(Tick.getDefaultInstance()));
+    }
+
+    long importItem(long stock) {
+        apply(LedgerCommand.newBuilder()
+                .setImportItems(ImportItems.newBuilder()
+                        .addRows(ImportItems.Row.newBuilder()
+                                .setSku("item-" + itemCount)
+                                .setStock(stock))));
+        return itemCount++;
+    }
+
+    /** Creates an item whose whole stock lies evenly in the live stores. */
+    long addEvenlySplitItem(long stock) {
+        long key = importItem(0);
+        apply(LedgerCommand.newBuilder()
+                .setAdjustItem(createAdjustment(key, stock, "launch-" + key).setIsEvenAllocation(true)));
+        converge();
+        return key;
+    }
+
+    CommandResult importAccount(long key, long points, int homeStore) {
+        return apply(LedgerCommand.newBuilder()
+                .setImportAccounts(ImportAccounts.newBuilder()
+                        .addKeys(key)
+                        .addPoints(points)
+                        .addHomeStores(homeStore)));
+    }
+
+    CommandResult adjust(long key, long quantity, String idempotencyKey) {
+        return apply(LedgerCommand.newBuilder().setAdjustItem(createAdjustment(key, quantity, idempotencyKey)));
+    }
+
+    void expireSession(ModelStore store) {
+        apply(LedgerCommand.newBuilder().setExpireSession(getSessionEpoch(store)));
+    }
+
+    void allowReclaim(ModelStore store) {
+        apply(LedgerCommand.newBuilder().setAllowReclaim(getSessionEpoch(store)));
+    }
+
+    /** Drops the store's traffic, before either side has noticed. */
+    void silence(ModelStore store) {
+        cutStores.add(store);
+    }
+
+    /** Cuts the store off for longer than the reclaim delay. */
+    void cut(ModelStore store) {
+        silence(store);
+        store.expireLease();
+        expireSession(store);
+        allowReclaim(store);
+    }
+
+    void heal(ModelStore store) {
+        cutStores.remove(store);
+        converge();
+    }
+
+    /** Sells one basket, with a borrow if needed, and returns whether it was accepted. */
+    boolean sell(ModelStore store, long key, long quantity) {
+        long before = store.balanceChanges.getOrDefault(key, 0L);
+        store.spendOrBorrow(key, quantity);
+        converge();
+        return store.balanceChanges.getOrDefault(key, 0L) < before;
+    }
+
+    void exchangeMessages(ModelStore store) {
+        store.beginRecovery();
+        merge(store.createReport(Integer.MAX_VALUE));
+        store.applyReply(createReply(store));
+    }
+
+    /** Runs enough round trips and ticks for any borrow or recovery to end. */
+    void converge() {
+        for (int round = 0; round < 16; round++) {
+            stores.stream().filter(store -> !cutStores.contains(store)).forEach(this::exchangeMessages);
+            if (ledger.needsTick()) {
+                tick();
+            }
+        }
+    }
+
+    ItemView getItem(long key) {
+        return ledger.query(LedgerQuery.newBuilder().setGetItem("item-" + key).build())
+                .getItems(0);
+    }
+
+    BalanceView getBalance(long key) {
+        return ledger.query(LedgerQuery.newBuilder().setGetBalance(key).build()).getBalances(0);
+    }
+
+    List<Compensation> getCompensations() {
+        return ledger.query(LedgerQuery.newBuilder()
+                        .setListCompensations(FIRST_PAGE)
+                        .build())
+                .getCompensationsList();
+    }
+
+    private static Adjustment.Builder createAdjustment(long key, long quantity, String idempotencyKey) {
+        return Adjustment.newBuilder()
+                .setSku("item-" + key)
+                .setQuantity(quantity)
+                .setIdempotencyKey(idempotencyKey);
+    }
+
+    private SessionEpoch.Builder getSessionEpoch(ModelStore store) {
+        return SessionEpoch.newBuilder()
+                .setStore(store.number)
+                .setEpoch(ledger.getSession(store.number).getEpoch());
+    }
+}

@@ -1,0 +1,143 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.CommandResult.Status;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Decision;
+import com.valmere.escrow.protocol.wire.Report;
+import org.junit.jupiter.api.Test;
+
+/** Merging, the fence, intents and retirement. */
+class SessionTest {
+    private static final long ACCOUNT = Keys.ofAccount("007");
+
+    private final ModelChain chain = new ModelChain(2);
+    private final ModelStore store = chain.getStore(1);
+    private final long key = chain.addEvenlySplitItem(20);
+
+    @Test
+    void aReportThatIsDeliveredTwiceIsMergedOnce() {
+        chain.importAccount(ACCOUNT, 100, 0);
+        store.credit(ACCOUNT, 5, false);
+        Report report = store.createReport(Integer.MAX_VALUE);
+
+        chain.merge(report);
+        chain.merge(report);
+
+        assertThat(chain.getBalance(ACCOUNT).getBalance()).isEqualTo(105);
+    }
+
+    @Test
+    void partialReportsSurviveAnEpochAndAreMergedWhole() {
+        chain.cut(store);
+        store.spend(key, 1);
+        store.spend(key, 2);
+        store.beginRecovery();
+        chain.merge(store.createReport(1));
+        store.applyReply(chain.createReply(store));
+        assertThat(chain.getItem(key).getSold()).isZero();
+        store.expireLease();
+
+        assertThat(store.createReport(1).getStartPosition()).isEqualTo(1);
+        chain.heal(store);
+
+        assertThat(chain.getItem(key).getSold()).isEqualTo(3);
+    }
+
+    @Test
+    void theFenceCancelsGrantsThatNeverArrived() {
+        long lateKey = chain.importItem(1_000);
+        chain.adjust(key, 500, "delivery");
+        chain.cut(store);
+
+        chain.heal(store);
+
+        assertThat(store.getSlice(key)).isEqualTo(10);
+        assertThat(store.getSlice(lateKey)).isEqualTo(240);
+        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(480);
+    }
+
+    @Test
+    void pointsOfAnUnknownAccountAreParkedUntilItSignsUp() {
+        LedgerQuery listParked = LedgerQuery.newBuilder()
+                .setListParkedAccounts(ModelChain.FIRST_PAGE)
+                .build();
+        store.credit(ACCOUNT, 40, false);
+        assertThat(chain.sell(store, ACCOUNT, 40)).isFalse();
+        assertThat(chain.ledger.query(listParked).getBalancesList()).hasSize(1);
+
+        store.logIntent(ACCOUNT, 0);
+
+        assertThat(chain.sell(store, ACCOUNT, 40)).isTrue();
+        assertThat(chain.ledger.query(listParked).getBalancesList()).isEmpty();
+    }
+
+    @Test
+    void onlyOneOfTwoRacingSignupsIsAccepted() {
+        chain.stores.forEach(each -> each.logIntent(ACCOUNT, 0));
+        chain.converge();
+
+        assertThat(store.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED);
+        assertThat(chain.getStore(2).decisions).containsExactly(Decision.Result.RESULT_ALREADY_EXISTS);
+    }
+
+    @Test
+    void aLostDecisionIsSentAgainAndAnUnsentIntentExpires() {
+        store.logIntent(ACCOUNT, 0);
+        chain.merge(store.createReport(Integer.MAX_VALUE));
+        store.logIntent(Keys.ofAccount("8"), 0);
+        chain.cut(store);
+
+        chain.heal(store);
+
+        assertThat(store.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED, Decision.Result.RESULT_EXPIRED);
+    }
+
+    @Test
+    void importingARowAgainAddsNothing() {
+        chain.importAccount(ACCOUNT, 100, 1);
+
+        assertThat(chain.importAccount(ACCOUNT, 100, 1).getSkippedCount()).isEqualTo(1);
+        assertThat(chain.getBalance(ACCOUNT).getBalance()).isEqualTo(100);
+    }
+
+    @Test
+    void aReportWithAnUnknownItemChangesNothing() {
+        store.spend(key, 1);
+        store.credit(99, 1, true);
+
+        assertThat(chain.merge(store.createReport(Integer.MAX_VALUE)).getStatus())
+                .isEqualTo(Status.STATUS_CONFLICT);
+        assertThat(chain.getItem(key).getSold()).isZero();
+    }
+
+    @Test
+    void aRetiredStoreReturnsItsSlices() {
+        retireStore(false);
+        chain.converge();
+
+        assertThat(chain.ledger.getSession(1).getIsRetired()).isTrue();
+        assertThat(chain.getItem(key).getHeld()).isEqualTo(10);
+    }
+
+    @Test
+    void salesOfAStoreThatWasRetiredByForceAreStillMergedAndCompensated() {
+        chain.cut(store);
+        store.spend(key, 4);
+        retireStore(true);
+        assertThat(chain.sell(chain.getStore(2), key, 20)).isTrue();
+
+        chain.heal(store);
+
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
+    }
+
+    private void retireStore(boolean isForced) {
+        chain.apply(LedgerCommand.newBuilder()
+                .setRetireStore(RetireStore.newBuilder().setStore(1).setIsForced(isForced)));
+    }
+}

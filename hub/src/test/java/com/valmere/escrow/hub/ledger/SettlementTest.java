@@ -1,0 +1,146 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.valmere.escrow.hub.wire.CommandResult.Status;
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import org.junit.jupiter.api.Test;
+
+/** Overruns, compensations, debt and negative adjustments. */
+class SettlementTest {
+    private final ModelChain chain = new ModelChain(3);
+    private final ModelStore first = chain.getStore(1);
+    private final ModelStore second = chain.getStore(2);
+    private final ModelStore third = chain.getStore(3);
+    private final long key = chain.addEvenlySplitItem(30);
+
+    @Test
+    void anOverrunGetsOneCompensation() {
+        oversell(7);
+
+        chain.heal(third);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getStore, Compensation::getQuantity, Compensation::getAction)
+                .containsExactly(tuple(3, 7L, Compensation.Action.ACTION_BACKORDER));
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(-7);
+        assertThat(third.getSlice(key)).isZero();
+        assertThat(third.mode).isEqualTo(SessionMode.SESSION_MODE_CONNECTED);
+    }
+
+    @Test
+    void aReclaimedSliceThatWasNotSoldIsNoOverrun() {
+        oversell(0);
+
+        chain.heal(third);
+
+        assertThat(chain.getCompensations()).isEmpty();
+        assertThat(third.getSlice(key)).isZero();
+    }
+
+    @Test
+    void salesDuringRecoveryJoinTheSameCompensation() {
+        oversell(7);
+        third.beginRecovery();
+        chain.merge(third.createReport(Integer.MAX_VALUE));
+        third.spend(key, 2);
+
+        chain.heal(third);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(9L);
+    }
+
+    @Test
+    void aDeliveryRepaysTheDebtBeforeItCanBeSold() {
+        oversell(7);
+        chain.heal(third);
+
+        first.credit(key, 10, true);
+
+        assertThat(chain.sell(first, key, 4)).isFalse();
+        assertThat(chain.sell(first, key, 3)).isTrue();
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(7);
+    }
+
+    @Test
+    void aBlockedItemIsRefundedInsteadOfBackordered() {
+        oversell(1);
+        chain.apply(LedgerCommand.newBuilder()
+                .setPutItem(PutItem.newBuilder().setSku("item-0").setBlocked(true)));
+
+        chain.heal(third);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getAction)
+                .containsExactly(Compensation.Action.ACTION_REFUND);
+        assertThat(chain.stores).allMatch(store -> store.blockedKeys.contains(key));
+    }
+
+    @Test
+    void pointsSpentTwiceBecomeADebtThatEarningsRepay() {
+        long account = Keys.ofAccount("7");
+        chain.importAccount(account, 100, 1);
+        chain.converge();
+        chain.cut(second);
+        second.overdraw(account, 60);
+        chain.sell(first, account, 100);
+
+        chain.heal(second);
+        first.credit(account, 75, false);
+        chain.converge();
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(60L);
+        assertThat(chain.getBalance(account).getBalance()).isEqualTo(15);
+    }
+
+    @Test
+    void aRemovalWaitsForTheUnitsThatItRecalls() {
+        assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_PENDING);
+        chain.converge();
+
+        assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_CREATED);
+        assertThat(chain.adjust(key, -24, "damage").getStatus()).isEqualTo(Status.STATUS_IDEMPOTENCY_CONFLICT);
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(5);
+        assertThat(chain.getItem(key).getHeld()).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void aRemovalOfUnitsThatWereSoldMeanwhileIsRefused() {
+        first.spend(key, 10);
+        chain.adjust(key, -25, "damage");
+        chain.converge();
+
+        assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_INSUFFICIENT_STOCK);
+        assertThat(chain.getItem(key).getBalance()).isEqualTo(20);
+    }
+
+    @Test
+    void aRemovalBelowACutOffSliceAppliesAndIsCompensatedLater() {
+        chain.cut(third);
+        chain.adjust(key, -26, "damage");
+        chain.converge();
+        third.spend(key, 10);
+
+        chain.heal(third);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(6L);
+    }
+
+    /** The first store sells the whole stock while the third, cut off, sells {@code quantity} of its own slice. */
+    private void oversell(long quantity) {
+        chain.cut(third);
+        assertThat(chain.sell(first, key, 30)).isTrue();
+        assertThat(third.spend(key, quantity)).isTrue();
+    }
+}
