@@ -48,7 +48,7 @@ record CsvRow(CsvHeader header, CsvRecord record) {
             text = text.substring(2, text.length() - 1);
         }
         if (text.isEmpty()) {
-            throw createError(column, "is empty.");
+            throw createError(column, "is empty. Fill it in, or remove the row if it is a total or a note.");
         }
         if (Skus.isAllDigits(text)) {
             return text;
@@ -80,14 +80,23 @@ record CsvRow(CsvHeader header, CsvRecord record) {
                 return value;
             }
         }
-        BigDecimal value = getDecimal(column, minimum, maximum);
+        BigDecimal value = parseNumber(column, minimum, maximum);
         if (value.stripTrailingZeros().scale() > 0) {
             throw createError(column, "must be a whole number.");
         }
         return value.longValueExact();
     }
 
-    BigDecimal getDecimal(String column, long minimum, long maximum) {
+    double getNonNegativeDecimal(String column, long maximum) {
+        String text = getText(column);
+        // Locales that group thousands with a period do not separate fields with a comma.
+        if (header.separator() == ',' && AMBIGUOUS_NUMBER.matcher(text).matches() && text.contains(".")) {
+            return Double.parseDouble(text);
+        }
+        return parseNumber(column, 0, maximum).doubleValue();
+    }
+
+    private BigDecimal parseNumber(String column, long minimum, long maximum) {
         String text = getText(column);
         boolean isNegative = text.startsWith("-") || text.startsWith("−");
         BigDecimal magnitude = parseMagnitude(column, isNegative || text.startsWith("+") ? text.substring(1) : text);
@@ -117,6 +126,9 @@ record CsvRow(CsvHeader header, CsvRecord record) {
                     column,
                     "is ambiguous: the mark may separate thousands or decimals. Save numbers without thousands"
                             + " separators, and with other than three decimals.");
+        }
+        if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
+            throw createError(column, "is in scientific notation, which may have lost digits. Save plain digits.");
         }
         String ungrouped = GROUPED_NUMBER.matcher(text).matches()
                 ? text.replace(text.replaceAll("\\d", "").substring(0, 1), "")

@@ -36,7 +36,7 @@ final class DemandTable implements ImportTable {
     public boolean addRow(CsvRow row) {
         long store = row.getInteger("store", 1, Limits.MAX_STORE_COUNT);
         long pair = store << Integer.SIZE | internSku(row.getSku("sku"));
-        double rate = row.getDecimal("units_per_day", 0, Limits.MAX_QUANTITY).doubleValue();
+        double rate = row.getNonNegativeDecimal("units_per_day", Limits.MAX_QUANTITY);
 
         int firstIndex = rowIndexesByPair.putIfAbsent(pair, pairs.size());
         if (firstIndex >= 0) {

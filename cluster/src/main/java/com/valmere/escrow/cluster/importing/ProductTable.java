@@ -54,7 +54,7 @@ final class ProductTable implements ImportTable {
 
     private static String readName(CsvRow row) {
         // A cell may wrap over several lines.
-        String name = row.getText("name").replaceAll("\\p{Cntrl}+", " ");
+        String name = row.getText("name").replaceAll("\\p{Cntrl}+", " ").strip();
         if (name.length() > Limits.MAX_TEXT_LENGTH) {
             throw row.createError("name", "must have at most " + Limits.MAX_TEXT_LENGTH + " characters.");
         }

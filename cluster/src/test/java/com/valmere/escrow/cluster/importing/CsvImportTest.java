@@ -1,0 +1,151 @@
+package com.valmere.escrow.cluster.importing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.importing.CsvImport.Subject;
+import com.valmere.escrow.runtime.http.Json;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CsvImportTest {
+    private static final String HEADER = "sku,name,unit,stock\n";
+    private static final String CLEAN_FILE = HEADER + "012345678905,\"Café, ground\",each,1200\nB-2,Gouda,gram,0\n";
+    private static final List<String> EXPECTED_PRODUCTS = List.of(
+            "{\"sku\":\"012345678905\",\"name\":\"Café, ground\",\"unit\":\"each\",\"stock\":1200}",
+            "{\"sku\":\"B-2\",\"name\":\"Gouda\",\"unit\":\"gram\",\"stock\":0}");
+
+    static Stream<String> listSpreadsheetExports() {
+        return Stream.of(
+                CLEAN_FILE,
+                String.join(
+                        "\r\n",
+                        "\uFEFFProducts, week 12;;;",
+                        ";;;",
+                        "SKU;Name;Unit;Stock",
+                        "",
+                        "012345678905;Café, ground;Each;1200",
+                        ";;;",
+                        "B-2;Gouda;GRAM;0",
+                        ""),
+                "sep=;\r\"sku\";\"name\";\"unit\";\"stock\"\r=\"012345678905\";\"Café, ground\";each;1200,00\rB-2;Gouda;gram;0",
+                "stock\tnote\tunit\tname\t Sku \n1 200\t\teach\tCafé, ground\t 012345678905\u00A0\n0.0\tx\tgram\tGouda\tB-2\t\t\n",
+                CLEAN_FILE + CLEAN_FILE,
+                CLEAN_FILE + "00012345678905,\"Café, ground\",each,1200\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSpreadsheetExports")
+    void readsAnExportLikeTheCleanFile(String content) throws IOException {
+        assertThat(readRows(Subject.PRODUCTS, content)).isEqualTo(EXPECTED_PRODUCTS);
+    }
+
+    @Test
+    void readsOtherEncodingsByTheirMarkOrTheirName() throws IOException {
+        Charset windows = Charset.forName("windows-1252");
+        assertThat(readRows(Subject.PRODUCTS, CLEAN_FILE.getBytes(StandardCharsets.UTF_16), StandardCharsets.UTF_8))
+                .isEqualTo(EXPECTED_PRODUCTS);
+        assertThat(readRows(Subject.PRODUCTS, CLEAN_FILE.getBytes(windows), windows))
+                .isEqualTo(EXPECTED_PRODUCTS);
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, CLEAN_FILE.getBytes(windows), StandardCharsets.UTF_8))
+                .hasMessageContainingAll("line 2, column name", "--encoding");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    4.00638E+12,Pen,each,5     | column sku, value "4.00638E+12": is in scientific notation
+                    "4,00638E+12",Pen,each,5   | column sku, value "4,00638E+12": is in scientific notation
+                    4006381333931.0,Pen,each,5 | column sku, value "4006381333931.0": was formatted as a number
+                    ,Pen,each,5                | column sku, value "": is empty
+                    B-2,Gouda,gram,1           | column sku, value "B-2": is also on line 3
+                    12345678905000000000000000000000000000000000000000000000000000000,Pen,each,1 | at most 64 characters
+                    C,Pen,box,5                | column unit, value "box": must be each or gram
+                    C,Pen,each,-5              | column stock, value "-5": is negative
+                    C,Pen,each,2.5             | column stock, value "2.5": must be a whole number
+                    C,Pen,each,1.200           | column stock, value "1.200": is ambiguous
+                    C,Pen,each,1E+06           | column stock, value "1E+06": is in scientific notation
+                    C,Pen,each                 | column stock, value "": must be a number
+                    C,Pen,each,99999999999999999999 | column stock, value "99999999999999999999": must be from 0 to
+                    C,Pen,each,1,200           | column 5, value "200": the header has only 4 columns
+                    """)
+    void rejectsAnInvalidRowByLineColumnAndValue(String row, String expectedError) {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, CLEAN_FILE + row + "\nD,Ink,each,1\n"))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContainingAll("test.csv", "line 4, ", expectedError);
+    }
+
+    @Test
+    void countsTheLinesOfTitlesBlankRowsAndWrappedCells() {
+        assertThatThrownBy(() ->
+                        readRows(Subject.PRODUCTS, "Title\n\n" + HEADER + "A,\"two\nlines\",each,1\n\nB,x,each,-1"))
+                .hasMessageContaining("line 7, column stock");
+    }
+
+    @Test
+    void rejectsAnUnclosedQuotationMark() {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, HEADER + "A,\"Pen,each,1\nB,Ink,each,2\n"))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContainingAll("line 2", "quotation marks");
+    }
+
+    @Test
+    void namesTheColumnsThatAHeaderLacksOrRepeats() {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, "sku;name;quantity\n"))
+                .hasMessageContaining("Line 1 lacks: unit, stock");
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, "sku,name,unit,stock,Stock\n"))
+                .hasMessageContaining("column stock twice");
+    }
+
+    @Test
+    void keepsTheLeadingZerosOfAnAccount() throws IOException {
+        assertThat(readRows(Subject.ACCOUNTS, "Account,Points,Home Store\n007,10,2\n7,\"1,500,000\",\n007,10,2\n"))
+                .containsExactly(
+                        "{\"account\":\"007\",\"points\":10,\"home_store\":2}",
+                        "{\"account\":\"7\",\"points\":1500000}");
+    }
+
+    @Test
+    void listsEveryInvalidAccount() {
+        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, "account,points,home_store\n1,5,1\n1,6,1\nA7,1,1\n2,1,0\n"))
+                .hasMessageContainingAll(
+                        "line 3, column account, value \"1\": is also on line 2",
+                        "line 4, column account, value \"A7\"",
+                        "line 5, column home_store, value \"0\"");
+    }
+
+    @Test
+    void readsDemandWithADecimalComma() throws IOException {
+        assertThat(readRows(Subject.DEMAND, "store;sku;units per day\n1;A;0,125\n2;A;12,5\n1;A;0.125\n"))
+                .containsExactly(
+                        "{\"store\":1,\"sku\":\"A\",\"units_per_day\":0.125}",
+                        "{\"store\":2,\"sku\":\"A\",\"units_per_day\":12.5}");
+    }
+
+    @Test
+    void readsThreeDecimalsOfDemandOnlyWhereThePeriodIsTheDecimalMark() throws IOException {
+        assertThat(readRows(Subject.DEMAND, "store,sku,units_per_day\n1,A,1.250\n"))
+                .containsExactly("{\"store\":1,\"sku\":\"A\",\"units_per_day\":1.25}");
+        assertThatThrownBy(() -> readRows(Subject.DEMAND, "store;sku;units_per_day\n1;A;1.250\n"))
+                .hasMessageContaining("is ambiguous");
+    }
+
+    private static List<String> readRows(Subject subject, String content) throws IOException {
+        return readRows(subject, content.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+    }
+
+    private static List<String> readRows(Subject subject, byte[] content, Charset charset) throws IOException {
+        return CsvImport.readFile(subject, new CsvFile("test.csv", new ByteArrayInputStream(content), charset))
+                .streamRows()
+                .map(Json.MAPPER::writeValueAsString)
+                .toList();
+    }
+}

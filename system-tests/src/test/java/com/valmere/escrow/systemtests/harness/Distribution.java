@@ -1,0 +1,38 @@
+package com.valmere.escrow.systemtests.harness;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The distribution archive of this build. */
+public final class Distribution {
+    public static final Path PROJECT_DIRECTORY = Path.of("..").toAbsolutePath().normalize();
+    public static final String NAME = "escrow-" + System.getProperty("escrow.version");
+
+    private static Path home;
+
+    private Distribution() {}
+
+    /** Returns the unpacked archive, in a temporary directory outside the checkout. */
+    public static synchronized Path getHome() throws IOException {
+        if (home == null) {
+            Path directory = Files.createTempDirectory("escrow distribution ");
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> TestChain.deleteDirectory(directory)));
+            Path archive = PROJECT_DIRECTORY.resolve("cli", "target", NAME + ".tar.gz");
+            CommandResult.runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
+                    .requireSuccess();
+            home = directory.resolve(NAME);
+        }
+        return home;
+    }
+
+    /** Returns a process that runs the archive's {@code bin/escrow}. Each argument is converted to a string. */
+    public static ProcessBuilder buildCommand(Object... arguments) throws IOException {
+        ProcessBuilder builder =
+                new ProcessBuilder(getHome().resolve("bin", "escrow").toString());
+        for (Object argument : arguments) {
+            builder.command().add(argument.toString());
+        }
+        return builder.directory(getHome().toFile());
+    }
+}

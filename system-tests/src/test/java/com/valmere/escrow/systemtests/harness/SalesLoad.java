@@ -1,0 +1,68 @@
+package com.valmere.escrow.systemtests.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.api.ApiResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import tools.jackson.databind.JsonNode;
+
+/** Tills that each sell single units of one well-stocked item in the background, and record the acknowledgements. */
+public final class SalesLoad implements AutoCloseable {
+    private static final Duration SALE_INTERVAL = Duration.ofMillis(40);
+    private static final int PROGRESS_SALE_COUNT = 5;
+
+    private final Queue<JsonNode> acknowledgements = new ConcurrentLinkedQueue<>();
+    private final List<Till> tills;
+    private final List<CompletableFuture<Void>> tillTasks;
+    private volatile boolean isStopped;
+
+    public SalesLoad(List<Till> tills, String sku) {
+        this.tills = tills;
+        tillTasks = tills.stream()
+                .map(till -> CompletableFuture.runAsync(() -> sellUntilStopped(till, sku), Thread.ofVirtual()::start))
+                .toList();
+    }
+
+    /** Waits until each till has had several more sales acknowledged. */
+    public void waitForProgress() {
+        for (Till till : tills) {
+            long expectedCount = countSales(till) + PROGRESS_SALE_COUNT;
+            Waits.waitUntilAsserted(() -> {
+                tillTasks.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
+                assertThat(countSales(till)).as("sales of %s", till.getName()).isGreaterThanOrEqualTo(expectedCount);
+            });
+        }
+    }
+
+    /** Lets each till finish its sale, and returns the success bodies. Fails if any sale was refused. */
+    public List<JsonNode> stopTills() {
+        close();
+        tillTasks.forEach(CompletableFuture::join);
+        return List.copyOf(acknowledgements);
+    }
+
+    private long countSales(Till till) {
+        return acknowledgements.stream()
+                .filter(sale -> sale.path("till").asString().equals(till.getName()))
+                .count();
+    }
+
+    private void sellUntilStopped(Till till, String sku) {
+        while (!isStopped) {
+            ApiResponse response = till.sellItem(sku, 1);
+            assertThat(response.status()).as("%s", response).isEqualTo(201);
+            acknowledgements.add(response.parseJson());
+            Polling.sleep(SALE_INTERVAL);
+        }
+    }
+
+    @Override
+    public void close() {
+        isStopped = true;
+    }
+}

@@ -1,0 +1,215 @@
+package com.valmere.escrow.systemtests.harness;
+
+import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.cluster.api.ApiClient;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.local.LocalLinks;
+import com.valmere.escrow.cluster.local.LocalNetwork;
+import com.valmere.escrow.cluster.local.TemporaryCluster;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Timeouts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** A running chain of real processes with default timers and two shards. See {@link ChainExtension}. */
+public final class TestChain implements AutoCloseable {
+    /** One store in each region. */
+    public static final int SHARED_STORE_COUNT = 3;
+
+    public static final int SHARD_COUNT = 2;
+    public static final List<Integer> HUBS = List.of(1, 2, 3);
+
+    private static final Path LOG_ARCHIVE = Path.of("target", "chain-logs");
+    private static final AtomicLong LAST_UNIQUE_NUMBER = new AtomicLong(7_000_000);
+
+    private final TemporaryCluster temporaryCluster;
+    private final LocalCluster cluster;
+    private final DeploymentClient client;
+
+    private TestChain(int storeCount, boolean hasStoreProxies) throws IOException {
+        temporaryCluster = new TemporaryCluster(
+                Path.of(System.getProperty("java.io.tmpdir")),
+                new ChainSettings(SHARD_COUNT, storeCount, Timeouts.DEFAULT, null, null),
+                basePort -> new LocalNetwork(basePort, 0, 0, hasStoreProxies));
+        cluster = temporaryCluster.getCluster();
+        client = cluster.openClient();
+    }
+
+    static TestChain start(int storeCount, boolean hasStoreProxies) throws IOException {
+        TestChain chain = new TestChain(storeCount, hasStoreProxies);
+        try {
+            chain.cluster.startAll();
+            return chain;
+        } catch (IOException | RuntimeException e) {
+            chain.saveLogs("start-" + createUniqueNumber());
+            chain.close();
+            throw e;
+        }
+    }
+
+    /** Returns digits that no other test uses, for a sku, an account or a till. */
+    public static String createUniqueNumber() {
+        return Long.toString(LAST_UNIQUE_NUMBER.incrementAndGet());
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    public LocalLinks getLinks() {
+        return cluster.getLinks();
+    }
+
+    public Path getDirectory() {
+        return cluster.getDirectory().root();
+    }
+
+    public DeploymentClient getClient() {
+        return client;
+    }
+
+    /** Returns a client of all hub nodes. */
+    public HubClient getHubs() {
+        return client.createHubClient();
+    }
+
+    public HubClient getHub(int hub) {
+        return client.createHubClient(hub);
+    }
+
+    public Till createTill(int store) {
+        return new Till(client.createStoreClient(store), "till-" + createUniqueNumber());
+    }
+
+    /** Imports a new item, and returns its sku once the connected stores hold their slices. */
+    public String createItem(long stock) {
+        String sku = "item-" + createUniqueNumber();
+        importRow("products", Map.of("sku", sku, "name", sku, "unit", "each", "stock", stock));
+        return sku;
+    }
+
+    /** Imports a new account, and returns its number once the connected stores hold their slices. */
+    public String createAccount(long points, int homeStore) {
+        String account = createUniqueNumber();
+        importRow("accounts", Map.of("account", account, "points", points, "home_store", homeStore));
+        return account;
+    }
+
+    /** Runs {@code escrow} with {@code arguments} and this chain's {@code --dir}. */
+    public CommandResult runCommand(Object... arguments) {
+        return CommandResult.runEscrow(Stream.concat(Stream.of(arguments), Stream.of("--dir", getDirectory()))
+                .toArray());
+    }
+
+    /** Cuts {@code store} off, and returns once it is in the mode "partitioned". */
+    public void partitionStore(int store) throws IOException {
+        getLinks().cutStores(List.of(store));
+        waitForMode(store, "partitioned");
+    }
+
+    /** Heals {@code store}, and returns once it is connected and all its operations are at every hub. */
+    public void reconnectStore(int store) throws IOException {
+        getLinks().healStores(List.of(store));
+        waitForMode(store, "connected");
+        waitUntilMerged(store);
+    }
+
+    /** Waits until the store's leader reports {@code mode}. */
+    public void waitForMode(int store, String mode) {
+        waitUntilAsserted(() -> assertThat(
+                        getStoreLeader(store).getJson("/v1/status").path("mode").asString())
+                .as("mode of store %d", store)
+                .isEqualTo(mode));
+    }
+
+    /** Waits until every hub has merged and archived all that {@code store} has recorded so far. */
+    public void waitUntilMerged(int store) {
+        long position =
+                getStoreLeader(store).getJson("/v1/status").required("position").asLong();
+        for (int hub : HUBS) {
+            waitUntilAsserted(() -> {
+                HubClient.Store view = getHub(hub).getStore(store);
+                assertThat(Math.min(view.mergedPosition(), view.archivedPosition()))
+                        .as("%s at hub %d", view, hub)
+                        .isGreaterThanOrEqualTo(position);
+            });
+        }
+    }
+
+    /** Waits until exactly one running node of the Raft group of {@code member} leads, and returns it. */
+    public NodeId waitForLeader(NodeId member) {
+        List<NodeId> leaders = new ArrayList<>();
+        waitUntilAsserted(() -> {
+            leaders.clear();
+            member.getGroupMembers().stream().filter(this::isLeader).forEach(leaders::add);
+            assertThat(leaders).as("leaders of the group of %s", member).hasSize(1);
+        });
+        return leaders.getFirst();
+    }
+
+    /** Asserts that {@code escrow audit} finds no difference. */
+    public void assertCleanAudit() {
+        runCommand("audit").requireSuccess();
+    }
+
+    /** Heals every cut, restores every link's shape, and restarts every stopped node. */
+    void restoreAll() throws IOException {
+        getLinks().resetShapes(getLinks().getConditions().shapes().keySet());
+        cluster.startAll();
+    }
+
+    void saveLogs(String name) throws IOException {
+        Path outputDirectory = Files.createDirectories(LOG_ARCHIVE.resolve(name));
+        try (Stream<Path> logs =
+                Files.list(Files.createDirectories(getDirectory().resolve("logs")))) {
+            for (Path log : logs.toList()) {
+                Files.copy(log, outputDirectory.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    public static void deleteDirectory(Path directory) {
+        try {
+            TemporaryCluster.deleteRecursively(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ApiClient getStoreLeader(int store) {
+        return client.createNodeClient(waitForLeader(NodeId.ofStore(store, 1)));
+    }
+
+    private boolean isLeader(NodeId node) {
+        return client.probeStatus(client.getDeployment().getNode(node))
+                .filter(status -> status.path("is_leader").asBoolean())
+                .isPresent();
+    }
+
+    private void importRow(String subject, Map<String, ?> row) {
+        getHubs()
+                .api()
+                .sendRequest("POST", "/v1/imports/" + subject, Map.of("rows", List.of(row)))
+                .requireSuccess();
+        getHubs().waitForPropagation();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        temporaryCluster.close();
+    }
+}
