@@ -23,6 +23,7 @@ public interface Replica<R> {
     /**
      * Commits {@code command}, which is then fsynced on two nodes, and applies it. Only the leader accepts commands.
      * They are batched, and applied in submission order. Each future completes before the next command is applied.
+     * Fails at once with {@link com.valmere.escrow.runtime.OverloadedException} if too many are waiting.
      */
     CompletableFuture<R> submit(ByteString command);
 
@@ -43,4 +44,10 @@ public interface Replica<R> {
 
     /** Hands leadership to a follower. Completes normally after a bounded time, whatever the result. */
     CompletableFuture<Void> transferLeadership();
+
+    /**
+     * Reports damage that a read outside the state machine's methods has found in one of its files. The node leaves the
+     * group, calls {@link StateMachine#reset}, and restores a peer's snapshot.
+     */
+    void reportCorruption(CorruptStateException cause);
 }

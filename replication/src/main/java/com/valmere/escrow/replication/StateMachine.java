@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /**
- * The deterministic core that a {@link Replica} drives, on the node's event loop. An exception halts the node.
+ * The deterministic core that a {@link Replica} drives, on the node's event loop. An exception halts the node,
+ * unless it is caused by a {@link CorruptStateException}.
  *
- * <p>At start the replica calls {@link #restoreSnapshot} or {@link #reset}, then applies the commands that follow.
+ * <p>At start the replica calls {@link #restoreSnapshot} or {@link #reset}, then applies the commands that follow. It
+ * does so again when a peer's snapshot replaces the state; the files may then have been replaced under open handles.
  *
  * @param <R> the result of a command, which goes to the caller of {@link Replica#submit}
  */

@@ -2,10 +2,12 @@ package com.valmere.escrow.runtime;
 
 /** The protocols that share a connection. {@code id} is part of the frame format. */
 public enum Channel {
-    /** Raft messages and the rejoin gate, within a group. */
+    /** Raft messages, within a group. */
     RAFT(1, Scope.GROUP, false),
     /** Read barriers, within a group. */
     READ_INDEX(2, Scope.GROUP, false),
+    /** The status that a rejoining node asks of its peers, within a group. */
+    REJOIN(30, Scope.GROUP, false),
     /** Snapshot files, within a group. */
     SNAPSHOT(3, Scope.GROUP, true),
     /** Till requests, from a store's follower to its leader. */

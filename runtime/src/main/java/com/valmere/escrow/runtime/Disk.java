@@ -31,4 +31,7 @@ public interface Disk {
 
     /** Returns a value that survives writes and restarts, but that a copy of the file does not carry. */
     String getFileIdentity(String name) throws IOException;
+
+    /** Like {@link #getFileIdentity}, but also changes when the file is overwritten. No copy tool can preserve it. */
+    String getChangeStamp(String name) throws IOException;
 }

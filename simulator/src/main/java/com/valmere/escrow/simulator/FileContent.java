@@ -24,6 +24,7 @@ final class FileContent {
 
     private long sizeBytes;
     private long durableSizeBytes;
+    private long writeCount;
 
     FileContent(String identity) {
         this.identity = identity;
@@ -31,6 +32,10 @@ final class FileContent {
 
     String getIdentity() {
         return identity;
+    }
+
+    String getChangeStamp() {
+        return identity + "@" + writeCount;
     }
 
     long getSizeBytes() {
@@ -55,6 +60,7 @@ final class FileContent {
     }
 
     void write(long offset, ByteBuffer source) {
+        writeCount++;
         while (source.hasRemaining()) {
             int pageOffset = (int) (offset % PAGE_SIZE_BYTES);
             int length = Math.min(source.remaining(), PAGE_SIZE_BYTES - pageOffset);

@@ -72,6 +72,11 @@ public final class SimulatedDisk implements Disk {
         return getContent(directory + name).getIdentity();
     }
 
+    @Override
+    public String getChangeStamp(String name) throws IOException {
+        return getContent(directory + name).getChangeStamp();
+    }
+
     /** Drops or tears whatever was not synced. Files that were open must not be used afterwards. */
     public void losePower() {
         volume.losePower();

@@ -1,6 +1,7 @@
 package com.valmere.escrow.runtime.http;
 
 import com.valmere.escrow.protocol.json.InvalidRequestException;
+import com.valmere.escrow.runtime.OverloadedException;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -103,6 +104,8 @@ public final class Router implements Routes {
                     new Problem(e.getStatus(), e.getCode(), String.valueOf(e.getMessage()))
                             .addMember("field", e.getField())
                             .toResponse();
+                case OverloadedException e ->
+                    new Problem(429, "overloaded", String.valueOf(e.getMessage())).toResponse();
                 case UnavailableException e ->
                     new Problem(503, "no_quorum", String.valueOf(e.getMessage())).toResponse();
                 default -> {

@@ -1,0 +1,230 @@
+package com.valmere.escrow.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.replication.gate.RejoinGate;
+import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.raft.Consensus;
+import com.valmere.escrow.replication.wire.RaftEnvelope;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects the parts of a replica. {@link Consensus} runs while the {@link RejoinGate} trusts the log enough and the
+ * {@link StateKeeper} has a usable state. Confined to the event loop.
+ */
+final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Owner, StateKeeper.Owner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+
+    private final NodeContext context;
+    private final RaftSettings settings;
+    private final RejoinGate gate;
+    private final RaftLog log;
+    private final CommandQueue<R> commands;
+    private final StateKeeper<R> state;
+    private final ReadBarriers readBarriers;
+    private final LeadershipTransfer transfer;
+    private final DoubleConsumer syncDurations;
+    private final List<Runnable> leadershipListeners = new ArrayList<>();
+    private @Nullable Consensus consensus;
+    private @Nullable NodeId leader;
+    private volatile boolean isLeader;
+    private volatile boolean isReady;
+    private boolean isProposalScheduled;
+
+    RaftReplica(NodeContext context, RaftSettings settings, StateMachine<R> stateMachine) throws IOException {
+        this.context = context;
+        this.settings = settings;
+        gate = new RejoinGate(context, settings, this);
+        log = gate.getLog();
+        commands = new CommandQueue<>(settings);
+        state = new StateKeeper<>(context, settings, stateMachine, log, commands, this);
+        readBarriers = new ReadBarriers(context, settings, () -> mayVote() ? consensus : null, state::getAppliedIndex);
+        transfer = new LeadershipTransfer(context, settings, this::scheduleProposal);
+        syncDurations = context.metrics()
+                .createDurationHistogram("escrow_raft_sync_seconds", "Duration of a write and fsync of the Raft log.");
+    }
+
+    void start() throws IOException {
+        state.restoreState();
+        registerGauges(context.metrics());
+        context.network().subscribe(Channel.RAFT, this::handleMessage);
+        context.network().addDisconnectListener(peer -> {
+            if (consensus != null) {
+                consensus.handleDisconnect(peer);
+            }
+        });
+        updateConsensus();
+    }
+
+    @Override
+    public CompletableFuture<R> submit(ByteString command) {
+        if (!isLeader) {
+            return CompletableFuture.failedFuture(new UnavailableException(context.id() + " is not the leader"));
+        }
+        scheduleProposal();
+        return commands.addCommand(command);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitReadBarrier() {
+        return readBarriers.awaitBarrier();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return isLeader;
+    }
+
+    @Override
+    public @Nullable NodeId getLeader() {
+        return leader;
+    }
+
+    @Override
+    public boolean isReady() {
+        return isReady;
+    }
+
+    @Override
+    public void addLeadershipListener(Runnable listener) {
+        leadershipListeners.add(listener);
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership() {
+        return isLeader ? transfer.start() : CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void reportCorruption(CorruptStateException cause) {
+        context.loop().execute(() -> state.reportCorruption(cause));
+    }
+
+    @Override
+    public boolean mayVote() {
+        return gate.getState() == RejoinGate.State.OPEN;
+    }
+
+    @Override
+    public void handleProgress() throws IOException {
+        // The followers store the next batch while this node applies the last one.
+        proposeBatch();
+        state.applyCommittedEntries();
+        gate.checkProgress();
+        updateLeadership();
+        readBarriers.releaseBarriers();
+    }
+
+    @Override
+    public void handleMissingEntries(NodeId source, long minIndex) {
+        isReady = false;
+        state.fetchSnapshot(source, minIndex);
+    }
+
+    @Override
+    public void handleGateChange() {
+        updateConsensus();
+    }
+
+    @Override
+    public void handleStateChange() {
+        updateConsensus();
+    }
+
+    @Override
+    public long getRetainedIndex() {
+        return consensus == null ? Long.MAX_VALUE : consensus.getRetainedIndex();
+    }
+
+    private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
+        RaftEnvelope envelope = RaftEnvelope.parseFrom(payload);
+        log.witnessNumber(sender, envelope.getRecordNumber());
+        IoTask.runOrHalt(context.loop(), () -> gate.checkWitnessedNumber(sender, envelope.getWitnessedNumber()));
+        if (consensus != null) {
+            consensus.handleEnvelope(sender, envelope);
+        }
+    }
+
+    private void updateConsensus() {
+        boolean shouldRun = state.isUsable() && gate.getState() != RejoinGate.State.CLOSED;
+        if (consensus != null && !shouldRun) {
+            consensus.stop();
+            consensus = null;
+        } else if (consensus == null && shouldRun) {
+            consensus = new Consensus(context, settings, log, syncDurations, this);
+            consensus.start();
+        }
+        updateLeadership();
+    }
+
+    /** Proposes in a later task, so that the commands of one loop turn share an entry. */
+    private void scheduleProposal() {
+        if (!isProposalScheduled) {
+            isProposalScheduled = true;
+            context.loop().execute(() -> {
+                isProposalScheduled = false;
+                proposeBatch();
+            });
+        }
+    }
+
+    private void proposeBatch() {
+        if (!isLeader || consensus == null || !consensus.isElected() || log.getCommitIndex() < log.getLastIndex()) {
+            return;
+        }
+        if (consensus.isDiskSlow()) {
+            transfer.startForSlowDisk();
+        }
+        if (transfer.isRunning()) {
+            transfer.triggerElection(consensus);
+        } else if (commands.hasWaitingCommands()) {
+            consensus.appendEntry(commands.createEntry(log.getLastIndex() + 1, log.getTerm()));
+        }
+    }
+
+    private void updateLeadership() {
+        Consensus voter = mayVote() ? consensus : null;
+        boolean isCurrent = voter != null && voter.isCurrent();
+        isReady = voter != null && (isReady || isCurrent);
+        boolean isLeaderNow = voter != null && voter.isElected() && isCurrent;
+        // Callers get no leader until it accepts commands.
+        NodeId leaderNow = voter == null || (voter.isElected() && !isLeaderNow) ? null : voter.getLeader();
+        if (isLeaderNow == isLeader && Objects.equals(leaderNow, leader)) {
+            return;
+        }
+        isLeader = isLeaderNow;
+        leader = leaderNow;
+        LOGGER.info("{} is in term {} with leader {}", context.id(), log.getTerm(), leader);
+        UnavailableException failure = new UnavailableException("the leader of " + context.id() + " has changed");
+        commands.failCommands(failure);
+        readBarriers.failBarriers(failure);
+        if (leader != null) {
+            transfer.finish();
+        }
+        List.copyOf(leadershipListeners).forEach(Runnable::run);
+    }
+
+    private void registerGauges(Metrics metrics) {
+        metrics.registerGauge("escrow_raft_leader", "1 if this node leads its group.", () -> isLeader ? 1 : 0);
+        metrics.registerGauge("escrow_raft_ready", "1 if this node has caught up and may vote.", () -> isReady ? 1 : 0);
+        metrics.registerGauge("escrow_raft_term", "The Raft term, which rises with each election.", log::getTerm);
+        metrics.registerGauge("escrow_raft_applied_index", "The last applied entry.", state::getAppliedIndex);
+        metrics.registerGauge("escrow_raft_snapshot_index", "The durable snapshot's entry.", state::getSnapshotIndex);
+        metrics.registerGauge(
+                "escrow_raft_pending_bytes", "Commands that wait for an entry.", commands::getWaitingBytes);
+    }
+}

@@ -1,0 +1,285 @@
+package com.valmere.escrow.replication.log;
+
+import com.valmere.escrow.replication.io.Directories;
+import com.valmere.escrow.replication.wire.Entry;
+import com.valmere.escrow.replication.wire.LogRecord;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A node's durable Raft state: term, vote and entries. Confined to the event loop.
+ *
+ * <p>Changes are durable after {@link #flush}, which writes them all as one record with one fsync. The heap holds 16
+ * bytes per entry and a bounded cache of the newest entries; older ones are read from the disk.
+ */
+public final class RaftLog implements Closeable {
+    private static final String DIRECTORY = "raft-log";
+    private static final String QUARANTINE_DIRECTORY = "raft-log-corrupt";
+    /** Exceeds the number of records that a lost disk can have written unheard. */
+    private static final long RECORD_NUMBER_GAP = 1L << 24;
+
+    private final SegmentChain segments;
+    private final long maxCacheBytes;
+    private final IntArrayList terms = new IntArrayList();
+    private final IntArrayList sizes = new IntArrayList();
+    /** Has no element for an entry that is not yet flushed. */
+    private final LongArrayList locations = new LongArrayList();
+
+    private final Long2ObjectOpenHashMap<Entry> cache = new Long2ObjectOpenHashMap<>();
+    private final long[] witnessedNumbers = new long[NodeId.REPLICA_COUNT];
+    private long cacheBytes;
+    private long baseIndex;
+    private int baseTerm;
+    private int term;
+    private int votedFor;
+    private long commitIndex;
+    private long recordNumber;
+    private boolean isDirty;
+    private boolean isOriginal;
+    private LogRecord lastReadRecord = LogRecord.getDefaultInstance();
+    private long lastReadLocation;
+
+    private RaftLog(SegmentChain segments, long maxCacheBytes) {
+        this.segments = segments;
+        this.maxCacheBytes = maxCacheBytes;
+    }
+
+    /** Opens or creates the log of a data directory. Throws {@link CorruptLogException} if synced data is lost. */
+    public static RaftLog open(Disk disk, long maxCacheBytes) throws IOException {
+        RaftLog log = new RaftLog(new SegmentChain(disk.openDirectory(DIRECTORY)), maxCacheBytes);
+        try {
+            log.isOriginal = log.segments.recoverRecords(log::replayRecord);
+        } catch (IOException e) {
+            log.close();
+            throw e;
+        }
+        return log;
+    }
+
+    /** Moves a corrupt log aside. It is kept, in case no peer turns out to have its entries. */
+    public static void quarantineFiles(Disk disk) throws IOException {
+        Directories.moveFiles(disk.openDirectory(DIRECTORY), disk.openDirectory(QUARANTINE_DIRECTORY));
+    }
+
+    public static void deleteQuarantinedFiles(Disk disk) throws IOException {
+        Directories.deleteFiles(disk.openDirectory(QUARANTINE_DIRECTORY), _ -> true);
+    }
+
+    /** Returns whether the log was neither empty nor a copy when it was opened. */
+    public boolean isOriginal() {
+        return isOriginal;
+    }
+
+    public int getTerm() {
+        return term;
+    }
+
+    /** Returns a replica number, or 0. */
+    public int getVotedFor() {
+        return votedFor;
+    }
+
+    public void setTermAndVote(int newTerm, int newVotedFor) {
+        term = newTerm;
+        votedFor = newVotedFor;
+        isDirty = true;
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Needs no flush of its own: the durable value is only a lower bound that saves waiting for a leader. */
+    public void advanceCommitIndex(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Returns the index before the first entry. Its term is known. */
+    public long getBaseIndex() {
+        return baseIndex;
+    }
+
+    public long getLastIndex() {
+        return baseIndex + terms.size();
+    }
+
+    public int getEntryTerm(long index) {
+        return index == baseIndex ? baseTerm : terms.getInt(toListIndex(index));
+    }
+
+    public int getEntrySizeBytes(long index) {
+        return sizes.getInt(toListIndex(index));
+    }
+
+    public boolean containsEntry(long index, int entryTerm) {
+        return index >= baseIndex && index <= getLastIndex() && getEntryTerm(index) == entryTerm;
+    }
+
+    public Entry readEntry(long index) throws IOException {
+        Entry entry = cache.get(index);
+        if (entry != null) {
+            return entry;
+        }
+        long location = locations.getLong(toListIndex(index));
+        if (location != lastReadLocation) {
+            lastReadRecord = segments.readRecord(location);
+            lastReadLocation = location;
+        }
+        return lastReadRecord.getEntries((int) (index - lastReadRecord.getPreviousIndex() - 1));
+    }
+
+    public void appendEntry(Entry entry) {
+        addToIndex(entry);
+        cache.put(getLastIndex(), entry);
+        cacheBytes += entry.getSerializedSize();
+        isDirty = true;
+    }
+
+    /** Removes the entries after {@code index}. It becomes durable with the entries that replace them. */
+    public void truncateAfter(long index) {
+        if (index < commitIndex) {
+            throw new IllegalStateException("truncation after " + index + " removes committed entry " + commitIndex);
+        }
+        removeEntriesAfter(index);
+    }
+
+    /** Removes every entry, so that the log continues after a snapshot. */
+    public void resetTo(long index, int entryTerm) {
+        removeEntriesAfter(baseIndex);
+        baseIndex = index;
+        baseTerm = entryTerm;
+        commitIndex = index;
+    }
+
+    /** Removes the entries up to {@code index}, which a durable snapshot covers. */
+    public void discardThrough(long index) {
+        int count = (int) Math.min(index - baseIndex, locations.size());
+        if (count <= 0) {
+            return;
+        }
+        segments.releaseBefore(locations.getLong(count - 1));
+        for (int i = 1; i <= count; i++) {
+            evictEntry(baseIndex + i);
+        }
+        baseTerm = terms.getInt(count - 1);
+        baseIndex += count;
+        terms.removeElements(0, count);
+        sizes.removeElements(0, count);
+        locations.removeElements(0, count);
+    }
+
+    public boolean isDirty() {
+        return isDirty;
+    }
+
+    public void flush() throws IOException {
+        long flushedIndex = baseIndex + locations.size();
+        LogRecord.Builder record = LogRecord.newBuilder()
+                .setNumber(recordNumber + 1)
+                .setTerm(term)
+                .setVotedFor(votedFor)
+                .setCommitIndex(commitIndex)
+                .setPreviousIndex(flushedIndex)
+                .setPreviousTerm(getEntryTerm(flushedIndex));
+        for (long number : witnessedNumbers) {
+            record.addWitnessedNumbers(number);
+        }
+        for (long index = flushedIndex + 1; index <= getLastIndex(); index++) {
+            record.addEntries(Objects.requireNonNull(cache.get(index)));
+        }
+        addLocations(segments.appendRecord(record));
+        recordNumber++;
+        isDirty = false;
+        while (cacheBytes > maxCacheBytes) {
+            evictEntry(getLastIndex() - cache.size() + 1);
+        }
+    }
+
+    /** Starts the background creation and deletion of files, if any is due. */
+    public void runMaintenance(EventLoop loop, int segmentSizeBytes) {
+        segments.runMaintenance(loop, segmentSizeBytes);
+    }
+
+    /** Returns the number of the last durable record. */
+    public long getRecordNumber() {
+        return recordNumber;
+    }
+
+    /** Durably moves the record number past any that an earlier disk of this node can have reached. */
+    public void skipRecordNumbers(long witnessedNumber) throws IOException {
+        recordNumber = Math.max(recordNumber, witnessedNumber) + RECORD_NUMBER_GAP;
+        flush();
+    }
+
+    /** Returns the highest record number that {@code peer} has been heard to have. */
+    public long getWitnessedNumber(NodeId peer) {
+        return witnessedNumbers[peer.replica() - 1];
+    }
+
+    /** Becomes durable with the next flush. */
+    public void witnessNumber(NodeId peer, long number) {
+        witnessedNumbers[peer.replica() - 1] = Math.max(getWitnessedNumber(peer), number);
+    }
+
+    public void forgetWitnessedNumbers() {
+        Arrays.fill(witnessedNumbers, 0);
+    }
+
+    @Override
+    public void close() throws IOException {
+        segments.close();
+    }
+
+    private void replayRecord(LogRecord record, long location) {
+        if (containsEntry(record.getPreviousIndex(), record.getPreviousTerm())) {
+            removeEntriesAfter(record.getPreviousIndex());
+        } else {
+            resetTo(record.getPreviousIndex(), record.getPreviousTerm());
+        }
+        record.getEntriesList().forEach(this::addToIndex);
+        addLocations(location);
+        recordNumber = record.getNumber();
+        term = record.getTerm();
+        votedFor = record.getVotedFor();
+        commitIndex = record.getCommitIndex();
+        Arrays.setAll(witnessedNumbers, record::getWitnessedNumbers);
+    }
+
+    private void addToIndex(Entry entry) {
+        terms.add(entry.getTerm());
+        sizes.add(entry.getSerializedSize());
+    }
+
+    private void addLocations(long location) {
+        while (locations.size() < terms.size()) {
+            locations.add(location);
+        }
+    }
+
+    private void removeEntriesAfter(long index) {
+        for (long removedIndex = getLastIndex(); removedIndex > index; removedIndex--) {
+            evictEntry(removedIndex);
+        }
+        int count = (int) (index - baseIndex);
+        terms.size(count);
+        sizes.size(count);
+        locations.size(Math.min(count, locations.size()));
+    }
+
+    private void evictEntry(long index) {
+        Entry entry = cache.remove(index);
+        cacheBytes -= entry == null ? 0 : entry.getSerializedSize();
+    }
+
+    private int toListIndex(long index) {
+        return Math.toIntExact(index - baseIndex - 1);
+    }
+}

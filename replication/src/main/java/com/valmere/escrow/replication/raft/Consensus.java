@@ -1,0 +1,284 @@
+package com.valmere.escrow.replication.raft;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.wire.Append;
+import com.valmere.escrow.replication.wire.Entry;
+import com.valmere.escrow.replication.wire.RaftEnvelope;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of MicroRaft over a {@link RaftLog}: it elects leaders, replicates entries and advances the log's commit
+ * index. It is stopped and replaced when a snapshot replaces the log. Confined to the event loop.
+ *
+ * <p>The log is flushed before any message leaves, except a leader's appends, which overlap its own fsync.
+ */
+public final class Consensus {
+    /** How many entries MicroRaft indexes on the heap, and how many read barriers it queues. */
+    private static final int HEAP_ENTRY_COUNT = 4_096;
+
+    private static final int MAX_APPEND_ENTRY_COUNT = 512;
+    private static final int REPORT_INTERVAL_SECONDS = 24 * 60 * 60;
+    /** A leader whose every recent fsync took this long, and several times a follower's, steps aside. */
+    private static final long SLOW_SYNC_TIME_MS = 8;
+
+    private static final int SLOW_SYNC_FACTOR = 4;
+
+    /** The replica that runs the consensus. Only {@link #mayVote} is called from inside MicroRaft. */
+    public interface Owner {
+        boolean mayVote();
+
+        /** The commit index, the role or the leader may have changed. */
+        void handleProgress() throws IOException;
+
+        /** The leader's log starts after {@code minIndex}, which this node has not reached. */
+        void handleMissingEntries(NodeId leader, long minIndex);
+    }
+
+    private final NodeContext context;
+    private final RaftLog log;
+    private final Owner owner;
+    private final LogAdapter logAdapter;
+    private final LoopExecutor executor;
+    private final RaftClock clock;
+    private final RaftNodeImpl node;
+    private final AppendSender appendSender;
+    private final FailureDetector failureDetector;
+    private long leaderCommitIndex;
+
+    public Consensus(
+            NodeContext context, RaftSettings settings, RaftLog log, DoubleConsumer syncDurations, Owner owner) {
+        this.context = context;
+        this.log = log;
+        this.owner = owner;
+        // MicroRaft's own timeout only makes a leader without a quorum step down.
+        long quorumTimeoutSeconds = Math.ceilDiv(settings.getMaxLeaderTimeoutMs(), 1000) + 1;
+        logAdapter = new LogAdapter(context, settings, log, syncDurations);
+        executor = new LoopExecutor(context.loop(), this::finishTask);
+        clock = new RaftClock(context.loop(), quorumTimeoutSeconds * 1000);
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(MessageCodec.GROUP_ID)
+                .setConfig(RaftConfig.newBuilder()
+                        .setLeaderElectionTimeoutMillis(settings.leaderTimeoutMs() / 4)
+                        .setLeaderHeartbeatPeriodSecs(1)
+                        .setLeaderHeartbeatTimeoutSecs(quorumTimeoutSeconds)
+                        .setCommitCountToTakeSnapshot(HEAP_ENTRY_COUNT)
+                        .setMaxPendingLogEntryCount(HEAP_ENTRY_COUNT)
+                        .setAppendEntriesRequestBatchSize(MAX_APPEND_ENTRY_COUNT)
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .setRaftNodeReportPublishPeriodSecs(REPORT_INTERVAL_SECONDS)
+                        .build())
+                .setRestoredState(logAdapter.createRestoredState(MessageCodec.MODELS))
+                .setStore(logAdapter)
+                .setStateMachine(new EmptyStateMachine(log))
+                .setTransport(new Outbox())
+                .setExecutor(executor)
+                .setClock(clock)
+                .setRandom(new Random(context.random().nextLong()))
+                .build();
+        appendSender = new AppendSender(context.loop(), settings, log, node, executor, this::sendEnvelope);
+        failureDetector = new FailureDetector(context.id(), context.loop(), settings, executor, this::startCampaign);
+    }
+
+    public void start() {
+        node.start().join();
+    }
+
+    public void stop() {
+        executor.stop();
+        node.terminate();
+    }
+
+    /** Returns whether this node was elected, although it may not have committed an entry yet. */
+    public boolean isElected() {
+        return node.state().role() == RaftRole.LEADER;
+    }
+
+    public @Nullable NodeId getLeader() {
+        RaftEndpoint leader = node.state().leader();
+        return leader == null ? null : Member.toNodeId(leader);
+    }
+
+    /** Returns whether the log has committed an entry of this term, and all that the leader last reported. */
+    public boolean isCurrent() {
+        long commitIndex = log.getCommitIndex();
+        return getLeader() != null
+                && commitIndex >= leaderCommitIndex
+                && log.getEntryTerm(commitIndex) == log.getTerm();
+    }
+
+    /** Appends {@code entry} to the leader's log, and sends it. */
+    public void appendEntry(Entry entry) {
+        node.replicate(new LogAdapter.Operation(entry)).exceptionally(failure -> {
+            if (isElected()) {
+                context.loop().halt("MicroRaft refused its leader's entry", failure);
+            }
+            return null;
+        });
+    }
+
+    /** Returns the current commit index, once a quorum has confirmed that this node still leads. */
+    public CompletableFuture<Long> confirmCommitIndex() {
+        long commitIndex = log.getCommitIndex();
+        return node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .handleAsync(
+                        (_, failure) -> {
+                            if (failure != null) {
+                                throw new UnavailableException(context.id() + " cannot confirm that it leads");
+                            }
+                            return commitIndex;
+                        },
+                        context.loop());
+    }
+
+    /** Tells {@code follower} the commit index now, instead of with the next append. */
+    public void sendCommitIndex(NodeId follower) {
+        if (isElected()) {
+            executor.runTask(() -> appendSender.sendCommitIndex(follower));
+        }
+    }
+
+    /** Asks a follower that holds the leader's whole log to start an election. Returns false if there is none. */
+    public boolean triggerElection() {
+        return appendSender.triggerElection();
+    }
+
+    /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
+    public boolean isDiskSlow() {
+        long syncTimeMs = logAdapter.getSyncTimeMs();
+        return syncTimeMs >= SLOW_SYNC_TIME_MS && appendSender.hasSuccessor(syncTimeMs / SLOW_SYNC_FACTOR);
+    }
+
+    /** Returns the index after which a follower that is catching up needs the entries. */
+    public long getRetainedIndex() {
+        return isElected() ? appendSender.getRetainedIndex() : Long.MAX_VALUE;
+    }
+
+    public void handleDisconnect(NodeId peer) {
+        failureDetector.handleDisconnect(peer);
+    }
+
+    public void handleEnvelope(NodeId sender, RaftEnvelope envelope) throws InvalidProtocolBufferException {
+        if (envelope.getVersion() != MessageCodec.VERSION) {
+            throw new InvalidProtocolBufferException("unsupported Raft message version " + envelope.getVersion());
+        }
+        RaftMessage message = MessageCodec.decodeMessage(sender, envelope);
+        if (isReplicationMessage(envelope) || owner.mayVote()) {
+            executor.runTask(() -> handleMessage(sender, envelope, message));
+        }
+    }
+
+    private void handleMessage(NodeId sender, RaftEnvelope envelope, RaftMessage message) {
+        boolean isCampaign = envelope.hasPreVoteRequest() || envelope.hasVoteRequest();
+        if (isCampaign && !isElected() && failureDetector.isLeaderSuspected()) {
+            clock.skipLeaderTimeout();
+        }
+        if (envelope.hasAppend() && envelope.getTerm() >= log.getTerm()) {
+            failureDetector.handleLeaderMessage(sender, envelope.getTerm());
+        }
+        node.handle(message);
+        if (envelope.hasPreVoteGranted() && envelope.getTerm() > log.getTerm() + 1 && getLeader() == null) {
+            // MicroRaft ignores this term. The node with the longer log could then never reach the other's term.
+            node.toFollower(envelope.getTerm());
+            node.runPreVote();
+        } else if (envelope.getTerm() == log.getTerm()) {
+            handleMessageOfCurrentTerm(sender, envelope);
+        }
+    }
+
+    private void handleMessageOfCurrentTerm(NodeId sender, RaftEnvelope envelope) {
+        if (envelope.hasAppend()) {
+            Append append = envelope.getAppend();
+            leaderCommitIndex = append.getCommitIndex();
+            if (append.getIsLogStart()
+                    && append.getPreviousIndex() > log.getCommitIndex()
+                    && !log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
+                owner.handleMissingEntries(sender, append.getPreviousIndex());
+            }
+        } else if (isReplicationMessage(envelope) && isElected()) {
+            appendSender.handleResponse(sender, envelope);
+        } else if (envelope.hasVoteRequest() && log.getVotedFor() == sender.replica()) {
+            failureDetector.restartTimeout();
+        }
+    }
+
+    private void startCampaign() {
+        if (node.state().role() == RaftRole.FOLLOWER && node.state().preCandidateState() == null) {
+            clock.skipLeaderTimeout();
+            node.leader(null);
+            node.runPreVote();
+        }
+    }
+
+    private void finishTask() throws IOException {
+        if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+            throw new IllegalStateException("MicroRaft has terminated after a fatal failure");
+        }
+        if (node.state().leader() != null) {
+            executor.resetElectionBackoff();
+        }
+        owner.handleProgress();
+    }
+
+    private void sendMessage(NodeId recipient, RaftMessage message) throws IOException {
+        switch (message) {
+            case AppendEntriesRequest request -> appendSender.sendAppend(recipient, request);
+            case InstallSnapshotRequest request -> appendSender.sendOldEntries(recipient, request);
+            default -> {
+                logAdapter.flush();
+                sendEnvelope(recipient, MessageCodec.encodeMessage(message, log.getCommitIndex()));
+            }
+        }
+    }
+
+    private void sendEnvelope(NodeId recipient, RaftEnvelope.Builder builder) {
+        RaftEnvelope envelope = builder.setVersion(MessageCodec.VERSION)
+                .setRecordNumber(log.getRecordNumber())
+                .setWitnessedNumber(log.getWitnessedNumber(recipient))
+                .setSyncTimeMs((int) logAdapter.getSyncTimeMs())
+                .setIsRejoining(!owner.mayVote())
+                .build();
+        if (isReplicationMessage(envelope) || owner.mayVote()) {
+            context.network().send(recipient, Channel.RAFT, envelope.toByteString());
+        }
+    }
+
+    private static boolean isReplicationMessage(RaftEnvelope envelope) {
+        return envelope.hasAppend() || envelope.hasAppendAccepted() || envelope.hasAppendRejected();
+    }
+
+    private final class Outbox implements Transport {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage message) {
+            IoTask.runOrHalt(context.loop(), () -> sendMessage(Member.toNodeId(target), message));
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+    }
+}

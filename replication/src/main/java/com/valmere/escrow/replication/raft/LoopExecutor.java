@@ -1,0 +1,65 @@
+package com.valmere.escrow.replication.raft;
+
+import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.runtime.EventLoop;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import java.util.concurrent.TimeUnit;
+
+/** Runs MicroRaft on the node's event loop, and reports the end of each of its tasks. */
+final class LoopExecutor implements RaftNodeExecutor {
+    private static final int MAX_ELECTION_BACKOFF_POWER = 5;
+
+    private final EventLoop loop;
+    private final IoTask afterTask;
+    private int electionCount;
+    private boolean isStopped;
+
+    LoopExecutor(EventLoop loop, IoTask afterTask) {
+        this.loop = loop;
+        this.afterTask = afterTask;
+    }
+
+    /** Runs inline: MicroRaft calls this only from its public methods, which are never called from its own tasks. */
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    /** MicroRaft submits only the leader's flush, which must not start before the appends are on the wire. */
+    @Override
+    public void submit(Runnable task) {
+        loop.execute(() -> runTask(task::run));
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long delayMs = unit.toMillis(delay);
+        if (task instanceof LeaderElectionTimeoutTask) {
+            // With a fixed timeout, voters whose fsync takes longer would never elect anyone.
+            delayMs <<= Math.min(electionCount++, MAX_ELECTION_BACKOFF_POWER);
+        }
+        scheduleTask(delayMs, task::run);
+    }
+
+    EventLoop.Timer scheduleTask(long delayMs, IoTask task) {
+        return loop.schedule(delayMs, () -> runTask(task));
+    }
+
+    void runTask(IoTask task) {
+        if (!isStopped) {
+            IoTask.runOrHalt(loop, task);
+        }
+        if (!isStopped) {
+            IoTask.runOrHalt(loop, afterTask);
+        }
+    }
+
+    void resetElectionBackoff() {
+        electionCount = 0;
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+}

@@ -1,0 +1,201 @@
+package com.valmere.escrow.replication.snapshot;
+
+import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.replication.io.Directories;
+import com.valmere.escrow.replication.io.MessageFiles;
+import com.valmere.escrow.replication.wire.SnapshotFile;
+import com.valmere.escrow.replication.wire.SnapshotManifest;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.EventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's one durable snapshot: a manifest, an image, and prefixes of the state machine's files. Confined to the event
+ * loop, except where a method says otherwise.
+ *
+ * <p>A local snapshot takes effect when its manifest replaces the last one. A peer's snapshot is assembled in the
+ * download directory, and takes effect when its manifest is written there: from then on a restart completes the install.
+ */
+public final class SnapshotStore {
+    private static final String MANIFEST_FILE = "manifest";
+    private static final String IMAGE_SUFFIX = ".zst";
+
+    private final Disk directory;
+    private final Disk stateDirectory;
+    private final Disk downloadDirectory;
+    private final Disk downloadStateDirectory;
+    private SnapshotManifest manifest = SnapshotManifest.getDefaultInstance();
+
+    public SnapshotStore(Disk disk) throws IOException {
+        directory = disk.openDirectory("snapshot");
+        stateDirectory = disk.openDirectory(Replica.STATE_DIRECTORY);
+        downloadDirectory = disk.openDirectory("snapshot-download");
+        downloadStateDirectory = downloadDirectory.openDirectory(Replica.STATE_DIRECTORY);
+    }
+
+    /** Returns the durable snapshot's manifest, whose index is 0 if there is none. */
+    public SnapshotManifest getManifest() {
+        return manifest;
+    }
+
+    /** Reads and returns the manifest. Throws {@link CorruptStateException} if it is damaged. */
+    public SnapshotManifest loadManifest() throws IOException {
+        manifest = SnapshotManifest.getDefaultInstance();
+        completeInstall();
+        if (directory.exists(MANIFEST_FILE)) {
+            // A crash of the process may have left the manifest's name unsynced.
+            directory.syncDirectory();
+            SnapshotManifest loaded = MessageFiles.readMessage(directory, MANIFEST_FILE, SnapshotManifest.parser());
+            if (loaded == null) {
+                throw new CorruptStateException("the snapshot manifest fails its checksum");
+            }
+            manifest = loaded;
+        }
+        deleteOtherImages(manifest);
+        return manifest;
+    }
+
+    /** Gives {@code stateMachine} the state of the loaded manifest. */
+    public void restoreState(StateMachine<?> stateMachine) throws IOException {
+        if (manifest.getIndex() == 0) {
+            stateMachine.reset();
+            return;
+        }
+        try (OpenSnapshot snapshot = openSnapshot();
+                InputStream image = ImageFiles.openImage(snapshot.getFile(0), manifest.getImage())) {
+            snapshot.verifySizes();
+            stateMachine.restoreSnapshot(image);
+        }
+        stateMachine.onSnapshotDurable();
+    }
+
+    /** Checks every block of the state files in the background, since a restore does not read them. */
+    public CompletableFuture<?> verifyStateFiles(EventLoop loop) throws IOException {
+        if (manifest.getStateFilesCount() == 0) {
+            return CompletableFuture.completedFuture(manifest);
+        }
+        OpenSnapshot snapshot = openSnapshot();
+        return loop.runInBackground(() -> {
+            try (snapshot) {
+                snapshot.verifyStateFiles();
+                return snapshot.getManifest();
+            }
+        });
+    }
+
+    /** Moves damaged state files out of the state machine's reach. A download reuses their intact blocks. */
+    public void quarantineStateFiles() throws IOException {
+        Directories.moveFiles(stateDirectory, downloadStateDirectory);
+        manifest = SnapshotManifest.getDefaultInstance();
+    }
+
+    /** Makes a completely downloaded snapshot the one that {@link #loadManifest} finds. */
+    public void commitDownload(SnapshotManifest downloaded) throws IOException {
+        downloadStateDirectory.syncDirectory();
+        MessageFiles.writeMessage(downloadDirectory, MANIFEST_FILE, downloaded);
+    }
+
+    public void deleteDownload() throws IOException {
+        Directories.deleteFiles(downloadDirectory, _ -> true);
+        Directories.deleteFiles(downloadStateDirectory, _ -> true);
+    }
+
+    /** Makes {@code snapshot} durable, on a background thread. The caller then calls {@link #adoptManifest}. */
+    SnapshotManifest writeSnapshot(Snapshot snapshot, SnapshotManifest previous, long index, int term, long imageId)
+            throws IOException {
+        SnapshotManifest.Builder written =
+                SnapshotManifest.newBuilder().setIndex(index).setTerm(term);
+        // Replicas may write different bytes for one index, so the name is unique.
+        String imageName = index + "-" + Long.toHexString(imageId) + IMAGE_SUFFIX;
+        try (DiskFile file = directory.openFile(imageName)) {
+            written.setImage(ImageFiles.writeImage(snapshot, file, imageName));
+        }
+        Map<String, SnapshotFile> knownFiles = new HashMap<>();
+        previous.getStateFilesList().forEach(file -> knownFiles.put(file.getName(), file));
+        for (Snapshot.FilePrefix prefix : snapshot.getFiles()) {
+            written.addStateFiles(syncStateFile(prefix, knownFiles.get(prefix.name())));
+        }
+        stateDirectory.syncDirectory();
+        directory.syncDirectory();
+        MessageFiles.writeMessage(directory, MANIFEST_FILE, written.build());
+        return written.build();
+    }
+
+    void adoptManifest(SnapshotManifest written) {
+        manifest = written;
+    }
+
+    /** May run on a background thread, while no snapshot is being written. */
+    void deleteOtherImages(SnapshotManifest kept) throws IOException {
+        deleteOtherImages(directory, kept);
+    }
+
+    OpenSnapshot openSnapshot() throws IOException {
+        return new OpenSnapshot(manifest, directory, stateDirectory);
+    }
+
+    /** Opens the download's files, which keep what an earlier attempt has written. */
+    OpenSnapshot openDownload(SnapshotManifest expected) throws IOException {
+        deleteOtherImages(downloadDirectory, expected);
+        return new OpenSnapshot(expected, downloadDirectory, downloadStateDirectory);
+    }
+
+    Disk getStateDirectory() {
+        return stateDirectory;
+    }
+
+    private SnapshotFile syncStateFile(Snapshot.FilePrefix prefix, @Nullable SnapshotFile previous) throws IOException {
+        if (previous != null && previous.getSizeBytes() == prefix.sizeBytes()) {
+            return previous;
+        }
+        SnapshotFile known = previous != null
+                ? previous
+                : SnapshotFile.newBuilder().setName(prefix.name()).build();
+        try (DiskFile file = stateDirectory.openFile(prefix.name())) {
+            file.sync();
+            ByteBuffer block = Blocks.allocateBuffer(Math.max(prefix.sizeBytes(), known.getSizeBytes()));
+            return Blocks.extendDescription(file, known, prefix.sizeBytes(), block);
+        }
+    }
+
+    /** Idempotent, so that a crash at any step is repaired by the next start. */
+    private void completeInstall() throws IOException {
+        SnapshotManifest downloaded =
+                MessageFiles.readMessage(downloadDirectory, MANIFEST_FILE, SnapshotManifest.parser());
+        if (downloaded == null) {
+            return;
+        }
+        downloadDirectory.syncDirectory();
+        for (SnapshotFile file : downloaded.getStateFilesList()) {
+            moveIfPresent(downloadStateDirectory, file.getName(), stateDirectory);
+        }
+        moveIfPresent(downloadDirectory, downloaded.getImage().getName(), directory);
+        stateDirectory.syncDirectory();
+        directory.syncDirectory();
+        downloadDirectory.move(MANIFEST_FILE, directory, MANIFEST_FILE);
+        directory.syncDirectory();
+        downloadDirectory.syncDirectory();
+        deleteDownload();
+    }
+
+    private static void moveIfPresent(Disk source, String name, Disk target) throws IOException {
+        if (source.exists(name)) {
+            source.move(name, target, name);
+        }
+    }
+
+    private static void deleteOtherImages(Disk imageDirectory, SnapshotManifest kept) throws IOException {
+        String keptName = kept.getImage().getName();
+        Directories.deleteFiles(imageDirectory, name -> name.endsWith(IMAGE_SUFFIX) && !name.equals(keptName));
+    }
+}
