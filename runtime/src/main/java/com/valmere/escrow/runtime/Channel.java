@@ -69,7 +69,7 @@ public enum Channel {
             case GROUP -> isSameGroup;
             case HUBS -> areHubs;
             case STORE_AND_HUB -> !isSameRole;
-            case ANY -> isSameGroup || areHubs || !isSameRole;
+            case ANY -> first.canCommunicateWith(second);
         };
     }
 }

@@ -52,6 +52,11 @@ public record NodeId(Role role, int group, int replica) {
                 .toList();
     }
 
+    /** Returns false for the nodes of two different stores, which never talk to each other. */
+    public boolean canCommunicateWith(NodeId other) {
+        return role == Role.HUB || other.role == Role.HUB || group == other.group;
+    }
+
     /** Unlike an enum's hash code, this one is equal in every run, so that hash order is too. */
     @Override
     public int hashCode() {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.config;
 
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.Timeouts;
 import org.jspecify.annotations.Nullable;

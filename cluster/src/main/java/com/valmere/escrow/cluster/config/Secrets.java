@@ -63,7 +63,7 @@ public record Secrets(
     NodeCredentials issueCredentials(NodePlacement node) {
         CertificateSubject subject = new CertificateSubject(node.id(), generations.getOrDefault(node.id(), 0));
         Map<NodeId, Integer> minGenerations = new HashMap<>(generations);
-        minGenerations.keySet().removeIf(peer -> !canCommunicate(node.id(), peer));
+        minGenerations.keySet().removeIf(peer -> !node.id().canCommunicateWith(peer));
         return new NodeCredentials(
                 new CertificateAuthority(authorities.getFirst()).issueNodeKey(subject, node.advertisedHost()),
                 authorities.stream().map(CertifiedKey::certificate).toList(),
@@ -72,10 +72,6 @@ public record Secrets(
                         .flatMap(name ->
                                 getValidTokens(name).stream().map(token -> TokenHash.ofToken(name.role(), token)))
                         .toList());
-    }
-
-    static boolean canCommunicate(NodeId first, NodeId second) {
-        return first.role() == NodeId.Role.HUB || second.role() == NodeId.Role.HUB || first.group() == second.group();
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.valmere.escrow.cluster.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
 import com.valmere.escrow.transport.Address;

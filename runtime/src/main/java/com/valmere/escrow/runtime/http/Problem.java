@@ -9,6 +9,7 @@ public final class Problem extends RuntimeException {
 
     private final int status;
     private final transient Map<String, Object> members = new LinkedHashMap<>();
+    private final transient Map<String, String> headers = new LinkedHashMap<>();
 
     public Problem(int status, String code, String detail) {
         super(detail, null, false, false);
@@ -30,7 +31,12 @@ public final class Problem extends RuntimeException {
         return this;
     }
 
+    public Problem addHeader(String name, String value) {
+        headers.put(name, value);
+        return this;
+    }
+
     public HttpResponse toResponse() {
-        return new HttpResponse(status, HttpResponse.PROBLEM_JSON, Json.MAPPER.writeValueAsBytes(members), Map.of());
+        return new HttpResponse(status, HttpResponse.PROBLEM_JSON, Json.MAPPER.writeValueAsBytes(members), headers);
     }
 }

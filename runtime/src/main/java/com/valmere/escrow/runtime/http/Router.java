@@ -62,7 +62,8 @@ public final class Router implements Routes {
         }
         throw allowedMethods.isEmpty()
                 ? new Problem(404, "not_found", "this node has no endpoint " + path)
-                : new Problem(405, "method_not_allowed", path + " accepts " + String.join(", ", allowedMethods));
+                : new Problem(405, "method_not_allowed", path + " accepts " + String.join(", ", allowedMethods))
+                        .addHeader("Allow", String.join(", ", allowedMethods));
     }
 
     /** A request whose endpoint is known. */

@@ -7,6 +7,8 @@ public interface Routes {
     /** The token that an endpoint needs. */
     enum Access {
         PUBLIC,
+        /** Any token that this node accepts. */
+        ANY_TOKEN,
         /** The till token of this node's store. */
         TILL,
         /** The hub's read-only token or its admin token. */

@@ -12,7 +12,7 @@ public enum TokenRole {
 
     public boolean permits(Access access) {
         return switch (access) {
-            case PUBLIC -> true;
+            case PUBLIC, ANY_TOKEN -> true;
             case TILL -> this == TILL;
             case READ -> this == READ || this == ADMIN;
             case ADMIN -> this == ADMIN;

@@ -1,0 +1,30 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.transport.LocalDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Keeps a second process out of a data directory. The operating system releases it when the process dies. */
+final class DataDirectoryLock implements Closeable {
+    private final FileChannel channel;
+
+    /** Creates {@code dataDirectory} if it is absent. */
+    DataDirectoryLock(Path dataDirectory) throws IOException {
+        LocalDisk.open(dataDirectory);
+        channel = FileChannel.open(
+                dataDirectory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new IOException(
+                    "data directory " + dataDirectory + " is in use by another process. Stop that node first.");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

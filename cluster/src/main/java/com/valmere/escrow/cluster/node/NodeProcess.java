@@ -1,0 +1,110 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.runtime.Node;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.transport.LocalDisk;
+import com.valmere.escrow.transport.NettyEventLoop;
+import com.valmere.escrow.transport.PrometheusMetrics;
+import com.valmere.escrow.transport.http.HttpLimits;
+import com.valmere.escrow.transport.http.HttpServer;
+import com.valmere.escrow.transport.peer.PeerNetwork;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link Node} on the production runtime. Call its methods on another thread than the event loop's. */
+final class NodeProcess implements AutoCloseable {
+    private static final int STORE_BACKGROUND_THREAD_COUNT = 4;
+    private static final int HUB_BACKGROUND_THREAD_COUNT = 16;
+    private static final long HANDOVER_TIMEOUT_MS = 3_000;
+    private static final long DRAIN_TIMEOUT_MS = 2_000;
+    private static final long DRAIN_POLL_INTERVAL_MS = 10;
+
+    private final NodeConfig config;
+    private final NettyEventLoop loop;
+    private final DataDirectoryLock lock;
+    private final CredentialsFile credentials;
+    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final Router router = new Router();
+    private final PeerNetwork network;
+    private final HttpServer httpServer;
+    private volatile @Nullable Node node;
+    private volatile boolean isShuttingDown;
+
+    NodeProcess(NodeConfig config, BiConsumer<String, Throwable> haltHandler) throws IOException {
+        boolean isStore = config.id().role() == NodeId.Role.STORE;
+        this.config = config;
+        credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
+        lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
+        loop = new NettyEventLoop(isStore ? STORE_BACKGROUND_THREAD_COUNT : HUB_BACKGROUND_THREAD_COUNT, haltHandler);
+        network = new PeerNetwork(config.id(), loop, config.peers(), credentials::getAuthenticator, metrics);
+        httpServer = new HttpServer(
+                loop, router, isStore ? HttpLimits.STORE : HttpLimits.HUB, credentials::getAuthenticator, metrics);
+    }
+
+    /** Binds both ports, creates the node on the event loop, and only then accepts connections. */
+    void start(Function<NodeContext, Node> nodeFactory) throws IOException {
+        boolean isTls = !config.httpListenAddress().isLoopback();
+        List<Channel> listeners = List.of(
+                loop.bind(config.peerListenAddress(), network::acceptConnection),
+                loop.bind(config.httpListenAddress(), channel -> httpServer.acceptConnection(channel, isTls)));
+        NodeContext context = new NodeContext(
+                config.id(),
+                config.settings().shardCount(),
+                config.settings().timeouts(),
+                loop,
+                network,
+                LocalDisk.open(Path.of(config.dataDirectory()), loop::flushOutput),
+                new SecureRandom(),
+                metrics);
+        CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context)), loop)
+                .join();
+        listeners.forEach(listener -> listener.config().setAutoRead(true));
+    }
+
+    /** Reports not ready, hands leadership over and lets pending requests finish, all within a bounded time. */
+    void prepareShutdown() {
+        isShuttingDown = true;
+        Node startedNode = node;
+        if (startedNode == null) {
+            return;
+        }
+        CompletableFuture.supplyAsync(startedNode::prepareShutdown, loop)
+                .thenCompose(Function.identity())
+                .orTimeout(HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null)
+                .join();
+        CompletableFuture<Void> drained = new CompletableFuture<>();
+        loop.execute(() -> loop.scheduleRepeatedly(DRAIN_POLL_INTERVAL_MS, () -> {
+            if (httpServer.getPendingRequestCount() == 0) {
+                loop.flushOutput();
+                drained.complete(null);
+            }
+        }));
+        drained.completeOnTimeout(null, DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        loop.close();
+        lock.close();
+    }
+
+    private void registerNode(Node startedNode) {
+        node = startedNode;
+        SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown, metrics);
+        startedNode.registerRoutes(router);
+        credentials.watch(loop, network::closeRevokedConnections);
+        ProcessMetrics.register(metrics, config, startedNode, credentials);
+    }
+}

@@ -1,0 +1,42 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.runtime.Node;
+import java.io.File;
+import java.time.Instant;
+import java.util.Locale;
+
+/** The gauges of the process itself. They avoid JMX, which would cost each store process memory and start time. */
+final class ProcessMetrics {
+    private ProcessMetrics() {}
+
+    static void register(Metrics metrics, NodeConfig config, Node node, CredentialsFile credentials) {
+        long startTimeSeconds = Instant.now().getEpochSecond();
+        File dataDirectory = new File(config.dataDirectory());
+        Runtime runtime = Runtime.getRuntime();
+        metrics.registerGauge(
+                "escrow_node_ready",
+                "1 if the node has caught up and may vote. The group is its store or its shard.",
+                () -> node.isReady() ? 1 : 0,
+                "node",
+                config.id().toString(),
+                "role",
+                config.id().role().name().toLowerCase(Locale.ROOT),
+                "group",
+                String.valueOf(config.id().group()));
+        metrics.registerGauge(
+                "process_start_time_seconds", "Unix time at which the node started.", () -> startTimeSeconds);
+        metrics.registerGauge(
+                "escrow_certificate_expiry_time_seconds",
+                "Unix time at which the node's certificate expires.",
+                () -> credentials.getAuthenticator().getExpiryTime().getEpochSecond());
+        metrics.registerGauge(
+                "escrow_disk_free_bytes", "Usable space on the data directory's disk.", dataDirectory::getUsableSpace);
+        metrics.registerGauge(
+                "escrow_disk_size_bytes", "Size of the data directory's disk.", dataDirectory::getTotalSpace);
+        metrics.registerGauge(
+                "escrow_heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
+        metrics.registerGauge("escrow_heap_max_bytes", "The limit of the Java heap.", runtime::maxMemory);
+    }
+}

@@ -1,0 +1,163 @@
+package com.valmere.escrow.transport;
+
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the local file system. */
+public final class LocalDisk implements Disk {
+    /** The JDK copies a heap buffer through a native one of the same size, which each thread then keeps. */
+    private static final int MAX_TRANSFER_SIZE_BYTES = 256 << 10;
+
+    private final Path directory;
+    private final Runnable beforeSync;
+
+    private LocalDisk(Path directory, Runnable beforeSync) {
+        this.directory = directory;
+        this.beforeSync = beforeSync;
+    }
+
+    public static LocalDisk open(Path directory) throws IOException {
+        return open(directory, () -> {});
+    }
+
+    /**
+     * Opens {@code directory}, and creates it durably if it is absent.
+     *
+     * @param beforeSync runs on the calling thread before each sync blocks
+     */
+    public static LocalDisk open(Path directory, Runnable beforeSync) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            LocalDisk parentDisk = open(parent, beforeSync);
+            Files.createDirectories(directory);
+            parentDisk.syncDirectory();
+        }
+        return new LocalDisk(directory, beforeSync);
+    }
+
+    @Override
+    public Disk openDirectory(String name) throws IOException {
+        // The sync is unconditional: an earlier process may have died between creating the directory and syncing it.
+        Path subdirectory = Files.createDirectories(directory.resolve(name));
+        syncDirectory();
+        return new LocalDisk(subdirectory, beforeSync);
+    }
+
+    @Override
+    public DiskFile openFile(String name) throws IOException {
+        return new LocalFile(FileChannel.open(
+                directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return Files.exists(directory.resolve(name));
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(directory.resolve(name));
+    }
+
+    @Override
+    public void move(String name, Disk targetDirectory, String targetName) throws IOException {
+        Path target = ((LocalDisk) targetDirectory).directory.resolve(targetName);
+        Files.move(directory.resolve(name), target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        beforeSync.run();
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    /**
+     * Returns the inode number and the birth time, because a file system reuses inode numbers. The device number is
+     * left out, because it may change at a reboot.
+     */
+    @Override
+    public String getFileIdentity(String name) throws IOException {
+        Path file = directory.resolve(name);
+        return Files.getAttribute(file, "unix:ino") + "@"
+                + Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    }
+
+    private final class LocalFile implements DiskFile {
+        private final FileChannel channel;
+
+        LocalFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer destination) throws IOException {
+            long position = offset;
+            while (destination.hasRemaining()) {
+                int sizeBytes = channel.read(sliceTransfer(destination), position);
+                if (sizeBytes < 0) {
+                    throw new EOFException("a file in " + directory + " ends before offset " + (position + 1));
+                }
+                destination.position(destination.position() + sizeBytes);
+                position += sizeBytes;
+            }
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            long position = offset;
+            while (source.hasRemaining()) {
+                int sizeBytes = channel.write(sliceTransfer(source), position);
+                source.position(source.position() + sizeBytes);
+                position += sizeBytes;
+            }
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            beforeSync.run();
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+
+        private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_SIZE_BYTES));
+        }
+    }
+}

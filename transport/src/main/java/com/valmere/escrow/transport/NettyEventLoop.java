@@ -1,0 +1,264 @@
+package com.valmere.escrow.transport;
+
+import com.valmere.escrow.runtime.EventLoop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production event loop: one Netty thread that runs the node's logic and carries all its sockets.
+ *
+ * <p>Each iteration reads the sockets, runs tasks for a bounded time, and writes the output that they produced with
+ * one system call per connection.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    /** Tasks yield to socket input after this time, so that work which resubmits itself cannot starve the network. */
+    private static final long TASK_BUDGET_NS = 1_000_000;
+
+    /** A timer that is later than this found the loop blocked or the process paused. */
+    private static final long TIMER_LATENESS_NS = 10_000_000;
+
+    private final EventLoopGroup group;
+    private final io.netty.channel.EventLoop nettyLoop;
+    private final ForkJoinPool backgroundPool;
+    private final BiConsumer<String, Throwable> haltHandler;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+    private final Runnable drainTask = this::drainTasks;
+    private boolean isDrainScheduled;
+
+    /** {@code haltHandler} receives the arguments of {@link #halt}, and ends the process. */
+    public NettyEventLoop(int maxBackgroundThreadCount, BiConsumer<String, Throwable> haltHandler) {
+        this.group = new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory("node-loop"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        this.nettyLoop = group.next();
+        // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
+        this.backgroundPool =
+                new ForkJoinPool(maxBackgroundThreadCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+        this.haltHandler = haltHandler;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (nettyLoop.inEventLoop()) {
+            tasks.add(task);
+            scheduleDrain();
+        } else {
+            nettyLoop.execute(() -> execute(task));
+        }
+    }
+
+    @Override
+    public long getMonotonicTimeMs() {
+        return Math.floorDiv(System.nanoTime(), 1_000_000);
+    }
+
+    @Override
+    public long getWallTimeMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+        return new ScheduledTask(task, 0).start(delayMs);
+    }
+
+    @Override
+    public Timer scheduleRepeatedly(long intervalMs, Runnable task) {
+        return new ScheduledTask(task, intervalMs).start(intervalMs);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runInBackground(Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        backgroundPool.execute(() -> {
+            try {
+                T value = task.call();
+                execute(() -> result.complete(value));
+            } catch (Throwable e) {
+                execute(() -> result.completeExceptionally(e));
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public void halt(String reason, Throwable cause) {
+        haltHandler.accept(reason, cause);
+    }
+
+    /** Runs {@code flush} once, at the end of this iteration or before the loop blocks. Call it on the loop. */
+    public void requestFlush(Runnable flush) {
+        pendingFlushes.add(flush);
+        scheduleDrain();
+    }
+
+    /** Writes pending output to the sockets now. Does nothing on another thread. */
+    public void flushOutput() {
+        if (nettyLoop.inEventLoop()) {
+            for (Runnable flush = pendingFlushes.poll(); flush != null; flush = pendingFlushes.poll()) {
+                runOrHalt(flush);
+            }
+        }
+    }
+
+    /**
+     * Binds {@code address}. The returned channel accepts connections once its auto-read option is set. Blocks, so call
+     * it on another thread than the loop's.
+     */
+    public Channel bind(Address address, Consumer<SocketChannel> initializer) throws IOException {
+        InetSocketAddress socketAddress = address.resolve();
+        if (socketAddress.isUnresolved()) {
+            throw new IOException("cannot listen on " + address + ": the host name does not resolve");
+        }
+        ChannelFuture binding = new ServerBootstrap()
+                .group(group)
+                .channelFactory(Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.AUTO_READ, false)
+                .childHandler(createInitializer(initializer))
+                .bind(socketAddress)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            String reason = String.valueOf(binding.cause().getMessage());
+            throw new IOException(
+                    reason.contains("already in use")
+                            ? "port " + address.port() + " on " + address.host()
+                                    + " is already in use. Stop the process that listens there, or configure another port."
+                            : "cannot listen on " + address + ": " + reason,
+                    binding.cause());
+        }
+        return binding.channel();
+    }
+
+    public ChannelFuture connect(InetSocketAddress address, Consumer<SocketChannel> initializer) {
+        return new Bootstrap()
+                .group(group)
+                .channelFactory(Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new)
+                .handler(createInitializer(initializer))
+                .connect(address);
+    }
+
+    /** Closes every socket and ends the threads. Call it on another thread than the loop's. */
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        backgroundPool.shutdown();
+    }
+
+    private static ChannelInitializer<SocketChannel> createInitializer(Consumer<SocketChannel> initializer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(SocketChannel channel) {
+                initializer.accept(channel);
+            }
+        };
+    }
+
+    private void scheduleDrain() {
+        if (!isDrainScheduled) {
+            isDrainScheduled = true;
+            nettyLoop.execute(drainTask);
+        }
+    }
+
+    private void drainTasks() {
+        long startNs = System.nanoTime();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            runOrHalt(task);
+            if (System.nanoTime() - startNs > TASK_BUDGET_NS) {
+                break;
+            }
+        }
+        flushOutput();
+        if (tasks.isEmpty()) {
+            isDrainScheduled = false;
+        } else {
+            runAfterInput(drainTask);
+        }
+    }
+
+    /** Netty collects its due scheduled tasks only after it has polled the sockets. */
+    private Future<?> runAfterInput(Runnable task) {
+        return nettyLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+    }
+
+    private void runOrHalt(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable e) {
+            halt("a task on the event loop failed", e);
+        }
+    }
+
+    /** A timer. A repeating one skips the runs that it missed. */
+    private final class ScheduledTask implements Timer, Runnable {
+        private final Runnable task;
+        private final long intervalMs;
+        private long deadlineNs;
+        private @Nullable Future<?> future;
+
+        ScheduledTask(Runnable task, long intervalMs) {
+            this.task = task;
+            this.intervalMs = intervalMs;
+        }
+
+        ScheduledTask start(long delayMs) {
+            deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+            future = nettyLoop.schedule(this, delayMs, TimeUnit.MILLISECONDS);
+            return this;
+        }
+
+        @Override
+        public void run() {
+            if (System.nanoTime() - deadlineNs > TIMER_LATENESS_NS) {
+                // The message that would cancel this timeout may be waiting in a socket.
+                future = runAfterInput(this::fire);
+            } else {
+                fire();
+            }
+        }
+
+        private void fire() {
+            future = null;
+            if (intervalMs > 0) {
+                start(intervalMs);
+            }
+            runOrHalt(task);
+        }
+
+        @Override
+        public void cancel() {
+            if (future != null) {
+                future.cancel(false);
+            }
+        }
+    }
+}

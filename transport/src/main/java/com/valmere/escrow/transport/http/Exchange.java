@@ -1,0 +1,58 @@
+package com.valmere.escrow.transport.http;
+
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Router;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One request on a connection, from its head to its response. Confined to the event loop. */
+final class Exchange {
+    private static final byte[] EMPTY_BODY = new byte[0];
+
+    final HttpRequest head;
+    final long startTimeNs = System.nanoTime();
+
+    /** Null if the request was rejected before it was admitted. */
+    Router.@Nullable Match match;
+
+    @Nullable
+    HttpResponse response;
+
+    /** Whether the connection closes after this response. */
+    boolean isLast;
+
+    /** The time at which the body must be complete, or, once it is, the response. */
+    long deadlineMs;
+
+    private byte[] body = EMPTY_BODY;
+    private int bodySizeBytes;
+
+    Exchange(HttpRequest head, long deadlineMs) {
+        this.head = head;
+        this.deadlineMs = deadlineMs;
+        this.isLast = !HttpUtil.isKeepAlive(head);
+    }
+
+    int getBodySizeBytes() {
+        return bodySizeBytes;
+    }
+
+    /** The buffer grows with the bytes that arrive, not with the length that the client declared. */
+    void appendBody(ByteBuf content) {
+        int sizeBytes = bodySizeBytes + content.readableBytes();
+        if (sizeBytes > body.length) {
+            body = Arrays.copyOf(body, Math.max(sizeBytes, 2 * body.length));
+        }
+        content.readBytes(body, bodySizeBytes, content.readableBytes());
+        bodySizeBytes = sizeBytes;
+    }
+
+    byte[] takeBody() {
+        byte[] wholeBody = body.length == bodySizeBytes ? body : Arrays.copyOf(body, bodySizeBytes);
+        body = EMPTY_BODY;
+        return wholeBody;
+    }
+}

@@ -1,0 +1,269 @@
+package com.valmere.escrow.transport.http;
+
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.transport.NettyEventLoop;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection. Pipelined requests start in order, run concurrently and are answered in order. A request is
+ * routed and authorized from its head, so the body of a rejected one is never buffered. Confined to the event loop.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    /** Closing a socket with unread input resets it, and the client could lose the response. */
+    private static final long LINGER_TIMEOUT_MS = 2_000;
+
+    private final HttpServer server;
+    private final NettyEventLoop loop;
+    private final HttpLimits limits;
+    private final SocketChannel channel;
+    private final boolean isOverConnectionLimit;
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+    private final Runnable flushTask = this::flush;
+
+    /** The exchange whose body is arriving. */
+    private @Nullable Exchange receiving;
+
+    private long idleDeadlineMs;
+    private boolean isFlushRequested;
+    private boolean isDiscardingInput;
+
+    HttpConnection(
+            HttpServer server,
+            NettyEventLoop loop,
+            HttpLimits limits,
+            SocketChannel channel,
+            boolean isOverConnectionLimit) {
+        this.server = server;
+        this.loop = loop;
+        this.limits = limits;
+        this.channel = channel;
+        this.isOverConnectionLimit = isOverConnectionLimit;
+        this.idleDeadlineMs =
+                loop.getMonotonicTimeMs() + (isOverConnectionLimit ? LINGER_TIMEOUT_MS : limits.idleTimeoutMs());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (message instanceof HttpRequest head && !isDiscardingInput) {
+                readHead(head);
+            }
+            if (message instanceof HttpContent content && receiving != null) {
+                readContent(receiving, content);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        requestFlush();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (receiving != null) {
+            rejectAndClose(receiving, new Problem(400, "malformed_request", "the connection closed in mid-request"));
+        }
+        server.removeConnection(this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+
+    void checkTimeouts(long nowMs) {
+        for (Exchange exchange : exchanges) {
+            if (exchange.response != null || nowMs < exchange.deadlineMs) {
+                continue;
+            }
+            String timeout = " within " + limits.requestTimeoutMs() + " ms";
+            if (exchange == receiving) {
+                rejectAndClose(exchange, new Problem(408, "request_timeout", "the body did not arrive" + timeout));
+            } else {
+                respond(exchange, new Problem(503, "outcome_unknown", "no outcome" + timeout).toResponse());
+            }
+        }
+        if (nowMs >= idleDeadlineMs && (exchanges.isEmpty() || !channel.isWritable())) {
+            channel.close();
+        }
+    }
+
+    private void readHead(HttpRequest head) {
+        Exchange exchange = new Exchange(head, loop.getMonotonicTimeMs() + limits.requestTimeoutMs());
+        exchanges.add(exchange);
+        receiving = exchange;
+        if (exchanges.size() >= HttpLimits.MAX_PIPELINED_REQUEST_COUNT) {
+            channel.config().setAutoRead(false);
+        }
+        if (head.decoderResult().isFailure()) {
+            rejectAndClose(exchange, describeDecoderFailure(head.decoderResult().cause()));
+        } else if (isOverConnectionLimit) {
+            rejectAndClose(exchange, HttpServer.createOverloadProblem(limits.maxConnectionCount() + " connections"));
+        } else if (HttpUtil.getContentLength(head, 0L) > limits.maxBodySizeBytes()) {
+            rejectAndClose(exchange, createBodySizeProblem());
+        } else {
+            admitRequest(exchange);
+        }
+    }
+
+    private void admitRequest(Exchange exchange) {
+        boolean isContinueExpected = HttpUtil.is100ContinueExpected(exchange.head);
+        try {
+            exchange.match = server.admitRequest(exchange.head);
+        } catch (Problem problem) {
+            // A client that waits for 100 Continue may or may not send its body after a refusal.
+            exchange.isLast |= isContinueExpected;
+            respond(exchange, problem.toResponse());
+            return;
+        }
+        if (isContinueExpected && exchanges.size() == 1) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void readContent(Exchange exchange, HttpContent content) {
+        int sizeBytes = content.content().readableBytes();
+        Router.Match match = exchange.match;
+        if (content.decoderResult().isFailure()) {
+            rejectAndClose(
+                    exchange, describeDecoderFailure(content.decoderResult().cause()));
+        } else if (match == null || exchange.response != null) {
+            // The rest of a rejected request.
+        } else if (sizeBytes > limits.maxBodySizeBytes() - exchange.getBodySizeBytes()) {
+            rejectAndClose(exchange, createBodySizeProblem());
+        } else if (!server.reserveBodyBytes(sizeBytes)) {
+            respond(
+                    exchange,
+                    HttpServer.createOverloadProblem(limits.maxPendingBodyBytes() + " bytes of request bodies")
+                            .toResponse());
+        } else {
+            exchange.appendBody(content.content());
+        }
+        if (content instanceof LastHttpContent) {
+            receiving = null;
+            isDiscardingInput |= exchange.isLast;
+            if (match != null && exchange.response == null) {
+                exchange.deadlineMs = loop.getMonotonicTimeMs() + limits.requestTimeoutMs();
+                match.invoke(exchange.head.headers()::get, exchange.takeBody())
+                        .thenAccept(response -> respond(exchange, response));
+            }
+        }
+    }
+
+    private void rejectAndClose(Exchange exchange, Problem problem) {
+        exchange.isLast = true;
+        isDiscardingInput = true;
+        receiving = null;
+        respond(exchange, problem.toResponse());
+        if (exchanges.isEmpty()) {
+            closeAfter(channel.writeAndFlush(Unpooled.EMPTY_BUFFER));
+        }
+    }
+
+    /** The first response counts: a handler may still answer after its timeout. */
+    private void respond(Exchange exchange, HttpResponse response) {
+        if (exchange.response == null) {
+            exchange.response = response;
+            server.finishRequest(exchange, response.status());
+            requestFlush();
+        }
+    }
+
+    private void requestFlush() {
+        if (!isFlushRequested) {
+            isFlushRequested = true;
+            loop.requestFlush(flushTask);
+        }
+    }
+
+    private void flush() {
+        isFlushRequested = false;
+        for (Exchange exchange = exchanges.peek();
+                exchange != null && exchange.response != null;
+                exchange = exchanges.peek()) {
+            exchanges.remove();
+            idleDeadlineMs = loop.getMonotonicTimeMs() + limits.idleTimeoutMs();
+            FullHttpResponse message = encodeResponse(exchange, exchange.response);
+            if (exchange.isLast) {
+                closeAfter(channel.write(message));
+            } else {
+                channel.write(message, channel.voidPromise());
+            }
+        }
+        channel.flush();
+        boolean hasCapacity = exchanges.size() < HttpLimits.MAX_PIPELINED_REQUEST_COUNT && channel.isWritable();
+        channel.config().setAutoRead(hasCapacity || isDiscardingInput);
+    }
+
+    private void closeAfter(ChannelFuture lastWrite) {
+        isDiscardingInput = true;
+        lastWrite.addListener(_ -> {
+            channel.shutdownOutput();
+            loop.schedule(LINGER_TIMEOUT_MS, channel::close);
+        });
+    }
+
+    private static FullHttpResponse encodeResponse(Exchange exchange, HttpResponse response) {
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                exchange.head.method().equals(HttpMethod.HEAD)
+                        ? Unpooled.EMPTY_BUFFER
+                        : Unpooled.wrappedBuffer(response.body()));
+        message.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+        response.headers().forEach(message.headers()::add);
+        if (exchange.isLast) {
+            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!exchange.head.protocolVersion().isKeepAliveDefault()) {
+            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+        return message;
+    }
+
+    private Problem createBodySizeProblem() {
+        return new Problem(413, "body_too_large", "the body exceeds " + limits.maxBodySizeBytes() + " bytes")
+                .addMember("limit", limits.maxBodySizeBytes());
+    }
+
+    /** The decoder's own message is left out, because it may quote a token. */
+    private static Problem describeDecoderFailure(Throwable cause) {
+        return switch (cause) {
+            case TooLongHttpLineException _ ->
+                new Problem(
+                        414,
+                        "request_line_too_long",
+                        "the request line exceeds " + HttpLimits.MAX_REQUEST_LINE_SIZE_BYTES + " bytes");
+            case TooLongHttpHeaderException _ ->
+                new Problem(
+                        431, "headers_too_large", "the headers exceed " + HttpLimits.MAX_HEADERS_SIZE_BYTES + " bytes");
+            default -> new Problem(400, "malformed_request", "the request is not valid HTTP/1.1");
+        };
+    }
+}

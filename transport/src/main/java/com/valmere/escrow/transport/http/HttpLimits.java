@@ -1,0 +1,27 @@
+package com.valmere.escrow.transport.http;
+
+/**
+ * What an HTTP server accepts.
+ *
+ * @param maxConnectionCount a further connection gets 429 and is closed
+ * @param maxPendingRequestCount requests received and not yet answered; a further one gets 429
+ * @param maxPendingBodyBytes the total body size of those requests; a further one gets 429
+ * @param idleTimeoutMs how long a connection may go without a complete request head, or without reading its responses
+ * @param requestTimeoutMs how long a body may take to arrive, and then how long a handler may take
+ */
+public record HttpLimits(
+        int maxBodySizeBytes,
+        int maxConnectionCount,
+        int maxPendingRequestCount,
+        long maxPendingBodyBytes,
+        long idleTimeoutMs,
+        long requestTimeoutMs) {
+    public static final HttpLimits STORE = new HttpLimits(1 << 20, 4_096, 4_096, 32 << 20, 300_000, 30_000);
+    public static final HttpLimits HUB = new HttpLimits(16 << 20, 4_096, 4_096, 256 << 20, 300_000, 60_000);
+
+    static final int MAX_REQUEST_LINE_SIZE_BYTES = 4 << 10;
+    static final int MAX_HEADERS_SIZE_BYTES = 16 << 10;
+
+    /** A connection with this many unanswered requests is not read until one is answered. */
+    static final int MAX_PIPELINED_REQUEST_COUNT = 128;
+}

@@ -1,0 +1,156 @@
+package com.valmere.escrow.transport.http;
+
+import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.runtime.http.Routes.Access;
+import com.valmere.escrow.transport.NettyEventLoop;
+import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.TokenRole;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a {@link Router} over HTTP/1.1, with tokens and limits. Confined to the event loop. */
+public final class HttpServer {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int TIMEOUT_CHECKS_PER_REQUEST_TIMEOUT = 10;
+
+    private final NettyEventLoop loop;
+    private final Router router;
+    private final HttpLimits limits;
+    private final Supplier<Authenticator> authenticator;
+    private final Metrics metrics;
+    private final Set<HttpConnection> connections = new HashSet<>();
+    private final Int2ObjectOpenHashMap<LongConsumer> responseCounters = new Int2ObjectOpenHashMap<>();
+    private final Map<String, DoubleConsumer> durationHistograms = new HashMap<>();
+    private int pendingRequestCount;
+    private long pendingBodyBytes;
+
+    public HttpServer(
+            NettyEventLoop loop,
+            Router router,
+            HttpLimits limits,
+            Supplier<Authenticator> authenticator,
+            Metrics metrics) {
+        this.loop = loop;
+        this.router = router;
+        this.limits = limits;
+        this.authenticator = authenticator;
+        this.metrics = metrics;
+        metrics.registerGauge("escrow_http_connections", "Open HTTP connections.", connections::size);
+        metrics.registerGauge("escrow_http_pending_requests", "Requests not yet answered.", () -> pendingRequestCount);
+        loop.scheduleRepeatedly(limits.requestTimeoutMs() / TIMEOUT_CHECKS_PER_REQUEST_TIMEOUT, this::checkTimeouts);
+    }
+
+    /** Takes over a connection that the node's HTTP port accepted. */
+    public void acceptConnection(SocketChannel channel, boolean isTls) {
+        if (connections.size() >= 2 * limits.maxConnectionCount()) {
+            // The connections that wait for their 429 are bounded too.
+            channel.close();
+            return;
+        }
+        if (isTls) {
+            channel.pipeline().addLast(authenticator.get().createHttpsHandler(channel.alloc()));
+        }
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_SIZE_BYTES)
+                .setMaxHeaderSize(HttpLimits.MAX_HEADERS_SIZE_BYTES);
+        HttpConnection connection =
+                new HttpConnection(this, loop, limits, channel, connections.size() >= limits.maxConnectionCount());
+        connections.add(connection);
+        channel.pipeline().addLast(new HttpRequestDecoder(decoderConfig), new HttpResponseEncoder(), connection);
+    }
+
+    public int getPendingRequestCount() {
+        return pendingRequestCount;
+    }
+
+    /** Routes and authorizes a request, and counts it as pending. Throws a {@link Problem} to reject it. */
+    Router.Match admitRequest(HttpRequest head) {
+        Router.Match match = router.match(head.method().name(), head.uri());
+        if (match.getAccess() != Access.PUBLIC) {
+            authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), match.getAccess());
+        }
+        if (pendingRequestCount >= limits.maxPendingRequestCount()) {
+            throw createOverloadProblem(limits.maxPendingRequestCount() + " pending requests");
+        }
+        pendingRequestCount++;
+        return match;
+    }
+
+    boolean reserveBodyBytes(int sizeBytes) {
+        if (pendingBodyBytes + sizeBytes > limits.maxPendingBodyBytes()) {
+            return false;
+        }
+        pendingBodyBytes += sizeBytes;
+        return true;
+    }
+
+    void finishRequest(Exchange exchange, int status) {
+        responseCounters.computeIfAbsent(status, this::createResponseCounter).accept(1);
+        if (exchange.match != null) {
+            pendingRequestCount--;
+            pendingBodyBytes -= exchange.getBodySizeBytes();
+            durationHistograms
+                    .computeIfAbsent(exchange.match.getPathTemplate(), this::createDurationHistogram)
+                    .accept((System.nanoTime() - exchange.startTimeNs) / 1e9);
+        }
+    }
+
+    void removeConnection(HttpConnection connection) {
+        connections.remove(connection);
+    }
+
+    static Problem createOverloadProblem(String limit) {
+        return new Problem(429, "overloaded", "the node is at its limit of " + limit + "; send the request again")
+                .addHeader("Retry-After", "1");
+    }
+
+    private void authorize(@Nullable String header, Access access) {
+        TokenRole role = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? authenticator
+                        .get()
+                        .findTokenRole(header.substring(BEARER_PREFIX.length()).strip())
+                : null;
+        if (role == null) {
+            throw new Problem(401, "unauthenticated", "the Authorization header needs a Bearer token of this node")
+                    .addHeader("WWW-Authenticate", "Bearer");
+        }
+        if (!role.permits(access)) {
+            throw new Problem(
+                    403,
+                    "forbidden",
+                    "the " + role.name().toLowerCase(Locale.ROOT) + " token does not permit this request");
+        }
+    }
+
+    private LongConsumer createResponseCounter(int status) {
+        return metrics.createCounter(
+                "escrow_http_responses_total", "HTTP responses.", "status", String.valueOf(status));
+    }
+
+    private DoubleConsumer createDurationHistogram(String pathTemplate) {
+        return metrics.createDurationHistogram(
+                "escrow_http_request_duration_seconds", "Time from request head to response.", "path", pathTemplate);
+    }
+
+    private void checkTimeouts() {
+        long nowMs = loop.getMonotonicTimeMs();
+        List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowMs));
+    }
+}

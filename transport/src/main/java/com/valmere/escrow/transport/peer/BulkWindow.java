@@ -1,0 +1,59 @@
+package com.valmere.escrow.transport.peer;
+
+import java.util.ArrayDeque;
+
+/**
+ * Limits the unacknowledged bytes of a connection while it sends bulk chunks.
+ *
+ * <p>TCP alone would fill every buffer on a slow path, and a report would wait behind them for seconds. This window
+ * follows the measured delivery rate, so that the link stays full with only a short queue on it.
+ */
+final class BulkWindow {
+    private static final long MAX_WINDOW_BYTES = 16 << 20;
+    private static final long MIN_QUEUE_DELAY_MS = 25;
+
+    /** A bulk chunk in flight, which ends at {@code endOffset} of the connection's payload bytes. */
+    private record Sample(long endOffset, long inFlightBytes, long sendTimeMs) {}
+
+    private final long minWindowBytes;
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private long windowBytes;
+    private long sentBytes;
+    private long acknowledgedBytes;
+    private long minRoundTripMs = Long.MAX_VALUE;
+
+    BulkWindow(long minWindowBytes) {
+        this.minWindowBytes = minWindowBytes;
+        this.windowBytes = minWindowBytes;
+    }
+
+    boolean isOpen() {
+        return sentBytes - acknowledgedBytes < windowBytes;
+    }
+
+    void recordChunk(int sizeBytes, boolean isBulk, long nowMs) {
+        sentBytes += sizeBytes;
+        if (isBulk && sizeBytes == FrameType.MAX_PAYLOAD_SIZE_BYTES) {
+            samples.add(new Sample(sentBytes, sentBytes - acknowledgedBytes, nowMs));
+        }
+    }
+
+    /** {@code receivedBytes} is the value of an ACK frame. */
+    void recordAck(int receivedBytes, long nowMs) {
+        long newBytes = Integer.toUnsignedLong(receivedBytes - (int) acknowledgedBytes);
+        acknowledgedBytes = Math.min(sentBytes, acknowledgedBytes + newBytes);
+        while (!samples.isEmpty() && samples.element().endOffset() <= acknowledgedBytes) {
+            resizeWindow(samples.remove(), nowMs);
+        }
+    }
+
+    private void resizeWindow(Sample sample, long nowMs) {
+        long roundTripMs = Math.max(1, nowMs - sample.sendTimeMs());
+        minRoundTripMs = Math.min(minRoundTripMs, roundTripMs);
+        long targetRoundTripMs = minRoundTripMs + Math.max(MIN_QUEUE_DELAY_MS, minRoundTripMs / 2);
+        long estimateBytes = sample.inFlightBytes() * targetRoundTripMs / roundTripMs;
+        // A sender with little to send underestimates the link, so a prompt ACK never shrinks the window.
+        long resizedBytes = roundTripMs <= targetRoundTripMs ? Math.max(windowBytes, estimateBytes) : estimateBytes;
+        windowBytes = Math.clamp(resizedBytes, minWindowBytes, MAX_WINDOW_BYTES);
+    }
+}

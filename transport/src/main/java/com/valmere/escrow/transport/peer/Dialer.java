@@ -1,0 +1,117 @@
+package com.valmere.escrow.transport.peer;
+
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.transport.Address;
+import com.valmere.escrow.transport.NettyEventLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens connections to one peer, on demand. Confined to the event loop.
+ *
+ * <p>Attempts overlap: one that started during a cut may hang long after the heal, while a slow link needs seconds for
+ * a handshake. The first to finish its handshake ends the others.
+ */
+final class Dialer {
+    private static final long MIN_BACKOFF_MS = 25;
+    private static final long MAX_BACKOFF_MS = 500;
+
+    private final NettyEventLoop loop;
+    private final Address address;
+    private final Consumer<SocketChannel> initializer;
+    private final Runnable refusalListener;
+    private final Runnable retryListener;
+    private final List<Channel> attempts = new ArrayList<>();
+    private EventLoop.@Nullable Timer backoffTimer;
+    private long backoffMs = MIN_BACKOFF_MS;
+    private boolean isResolving;
+
+    /** {@code retryListener} runs when another attempt is allowed, and calls {@link #dial} if it still needs one. */
+    Dialer(
+            NettyEventLoop loop,
+            Address address,
+            Consumer<SocketChannel> initializer,
+            Runnable refusalListener,
+            Runnable retryListener) {
+        this.loop = loop;
+        this.address = address;
+        this.initializer = initializer;
+        this.refusalListener = refusalListener;
+        this.retryListener = retryListener;
+    }
+
+    /** Starts an attempt, unless the last one is too recent. */
+    void dial() {
+        if (backoffTimer != null || isResolving) {
+            return;
+        }
+        setBackoffTimer(MAX_BACKOFF_MS);
+        if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+            connect(address.resolve());
+        } else {
+            isResolving = true;
+            loop.runInBackground(address::resolve).thenAccept(this::connect);
+        }
+    }
+
+    /** Ends every attempt but {@code channel}, which has finished its TLS handshake. */
+    void selectAttempt(Channel channel) {
+        attempts.remove(channel);
+        abortAttempts();
+        attempts.add(channel);
+    }
+
+    /** Reports that {@code channel} carries messages, whichever side opened it. */
+    void recordSuccess(Channel channel) {
+        attempts.remove(channel);
+        // An attempt that has sent HELLO may already be in use at the peer.
+        attempts.removeIf(attempt -> attempt.pipeline().get(Connection.class) != null);
+        abortAttempts();
+        backoffMs = MIN_BACKOFF_MS;
+        setBackoffTimer(backoffMs);
+    }
+
+    private void abortAttempts() {
+        List<Channel> abortedAttempts = List.copyOf(attempts);
+        attempts.clear();
+        abortedAttempts.forEach(Channel::close);
+    }
+
+    private void connect(InetSocketAddress socketAddress) {
+        isResolving = false;
+        if (socketAddress.isUnresolved()) {
+            return;
+        }
+        Channel channel = loop.connect(socketAddress, initializer).channel();
+        attempts.add(channel);
+        channel.closeFuture().addListener(_ -> handleClose(channel));
+    }
+
+    private void handleClose(Channel channel) {
+        // An attempt that ends while a newer one is pending has timed out, which says nothing about the present.
+        if (attempts.remove(channel) && attempts.isEmpty()) {
+            backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+            setBackoffTimer(backoffMs);
+            refusalListener.run();
+        }
+    }
+
+    /** The jitter spreads the handshakes of the stores that one heal reconnects. */
+    private void setBackoffTimer(long meanDelayMs) {
+        if (backoffTimer != null) {
+            backoffTimer.cancel();
+        }
+        backoffTimer =
+                loop.schedule(meanDelayMs / 2 + ThreadLocalRandom.current().nextLong(meanDelayMs), () -> {
+                    backoffTimer = null;
+                    retryListener.run();
+                });
+    }
+}

@@ -1,0 +1,104 @@
+package com.valmere.escrow.transport.peer;
+
+import com.valmere.escrow.runtime.EventLoop;
+
+/**
+ * Detects a connection that went silent without closing. It acts only after a send that nothing followed from the peer,
+ * so an idle connection costs no traffic and no wake-up. Confined to the event loop.
+ */
+final class StallDetector {
+    private static final long PING_DELAY_MS = 300;
+    private static final long STALL_TIMEOUT_MS = 600;
+    private static final long CLOSE_TIMEOUT_MS = 30_000;
+
+    interface Listener {
+        void sendPing();
+
+        void handleStall();
+
+        void handleResume();
+
+        void close(String reason);
+    }
+
+    private enum State {
+        /** The peer was heard after the last send. */
+        CONFIRMED,
+        AWAITING_INPUT,
+        PINGED,
+        STALLED
+    }
+
+    private final EventLoop loop;
+    private final Listener listener;
+    private State state = State.CONFIRMED;
+    private long deadlineMs;
+    private EventLoop.Timer timer = () -> {};
+    private boolean isTimerSet;
+
+    StallDetector(EventLoop loop, Listener listener) {
+        this.loop = loop;
+        this.listener = listener;
+    }
+
+    boolean isStalled() {
+        return state == State.STALLED;
+    }
+
+    void recordSend() {
+        if (state == State.CONFIRMED) {
+            enterState(State.AWAITING_INPUT, PING_DELAY_MS);
+        }
+    }
+
+    void recordInput() {
+        State previous = state;
+        state = State.CONFIRMED;
+        if (previous == State.PINGED || previous == State.STALLED) {
+            stop();
+        }
+        if (previous == State.STALLED) {
+            listener.handleResume();
+        }
+    }
+
+    void stop() {
+        timer.cancel();
+        isTimerSet = false;
+    }
+
+    /** A timer that is already set is kept, and sets itself again: a busy connection would otherwise churn timers. */
+    private void enterState(State nextState, long timeoutMs) {
+        state = nextState;
+        deadlineMs = loop.getMonotonicTimeMs() + timeoutMs;
+        if (!isTimerSet) {
+            setTimer(timeoutMs);
+        }
+    }
+
+    private void setTimer(long delayMs) {
+        isTimerSet = true;
+        timer = loop.schedule(delayMs, this::checkDeadline);
+    }
+
+    private void checkDeadline() {
+        isTimerSet = false;
+        long remainingMs = deadlineMs - loop.getMonotonicTimeMs();
+        if (state != State.CONFIRMED && remainingMs > 0) {
+            setTimer(remainingMs);
+            return;
+        }
+        switch (state) {
+            case CONFIRMED -> {}
+            case AWAITING_INPUT -> {
+                enterState(State.PINGED, STALL_TIMEOUT_MS);
+                listener.sendPing();
+            }
+            case PINGED -> {
+                enterState(State.STALLED, CLOSE_TIMEOUT_MS);
+                listener.handleStall();
+            }
+            case STALLED -> listener.close("no input for " + CLOSE_TIMEOUT_MS + " ms");
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package com.valmere.escrow.transport.security;
+
+import com.valmere.escrow.runtime.NodeId;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a node's credentials, ready for use. Immutable: a rotation replaces the whole object. */
+public final class Authenticator {
+    private static final String PEER_PROTOCOL = "TLSv1.3";
+
+    private record AcceptedToken(TokenRole role, byte[] digest) {}
+
+    private final X509Certificate certificate;
+    private final List<X509Certificate> authorities = new ArrayList<>();
+    private final Map<NodeId, Integer> minGenerations;
+    private final List<AcceptedToken> tokens;
+    private final SslContext peerClientContext;
+    private final SslContext peerServerContext;
+    private final SslContext httpsContext;
+
+    /** Fails unless {@code credentials} belong to {@code node}. */
+    public Authenticator(NodeId node, NodeCredentials credentials) throws GeneralSecurityException, SSLException {
+        PrivateKey privateKey = credentials.key().parsePrivateKey();
+        certificate = CertifiedKey.parseCertificate(credentials.key().certificate());
+        NodeId owner = CertificateSubject.parse(certificate).node();
+        if (!owner.equals(node)) {
+            throw new CertificateException("the certificate belongs to " + owner + ", not to " + node);
+        }
+        for (byte[] authority : credentials.authorities()) {
+            authorities.add(CertifiedKey.parseCertificate(authority));
+        }
+        minGenerations = credentials.minGenerations();
+        tokens = credentials.tokens().stream()
+                .map(token -> new AcceptedToken(token.role(), HexFormat.of().parseHex(token.sha256())))
+                .toList();
+        // A peer is identified by its certificate's subject, not by a host name: see identifyPeer.
+        peerClientContext = SslContextBuilder.forClient()
+                .keyManager(privateKey, certificate)
+                .trustManager(authorities)
+                .endpointIdentificationAlgorithm(null)
+                .protocols(PEER_PROTOCOL)
+                .build();
+        peerServerContext = SslContextBuilder.forServer(privateKey, certificate)
+                .trustManager(authorities)
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols(PEER_PROTOCOL)
+                .build();
+        // Without a trust manager of its own, the context would load the JDK's public authorities.
+        httpsContext = SslContextBuilder.forServer(privateKey, certificate)
+                .trustManager(authorities)
+                .build();
+    }
+
+    public SslHandler createPeerHandler(ByteBufAllocator allocator, boolean isDialer) {
+        return (isDialer ? peerClientContext : peerServerContext).newHandler(allocator);
+    }
+
+    public SslHandler createHttpsHandler(ByteBufAllocator allocator) {
+        return httpsContext.newHandler(allocator);
+    }
+
+    /**
+     * Returns the node that a certificate names, once a handshake has verified its signature. Fails if the certificate
+     * is revoked, or if its authority was retired after that handshake.
+     */
+    public NodeId identifyPeer(X509Certificate peerCertificate) throws CertificateException {
+        CertificateSubject subject = CertificateSubject.parse(peerCertificate);
+        if (subject.generation() < minGenerations.getOrDefault(subject.node(), 0)) {
+            throw new CertificateException("the certificate of " + subject.node() + " is revoked");
+        }
+        if (authorities.stream()
+                .map(X509Certificate::getSubjectX500Principal)
+                .noneMatch(peerCertificate.getIssuerX500Principal()::equals)) {
+            throw new CertificateException("the certificate of " + subject.node() + " is from a retired authority");
+        }
+        return subject.node();
+    }
+
+    /** Returns the role of {@code token}, or null for an unknown one. Its timing reveals nothing about valid tokens. */
+    public @Nullable TokenRole findTokenRole(String token) {
+        byte[] digest = TokenHash.computeDigest(token);
+        for (AcceptedToken accepted : tokens) {
+            if (MessageDigest.isEqual(digest, accepted.digest())) {
+                return accepted.role();
+            }
+        }
+        return null;
+    }
+
+    public Instant getExpiryTime() {
+        return certificate.getNotAfter().toInstant();
+    }
+}

@@ -1,0 +1,64 @@
+package com.valmere.escrow.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDiskTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void readsBackALargeWriteAndFailsPastTheEnd() throws IOException {
+        byte[] content = new byte[1_000_001];
+        new Random(1).nextBytes(content);
+        ByteBuffer readContent = ByteBuffer.allocate(content.length);
+
+        try (DiskFile file = LocalDisk.open(root.resolve("a/b")).openFile("log")) {
+            file.write(7, ByteBuffer.wrap(content));
+            file.read(7, readContent);
+
+            assertThat(readContent.array()).isEqualTo(content);
+            assertThatThrownBy(() -> file.read(8, readContent.clear())).isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void movesAndListsFiles() throws IOException {
+        Disk disk = LocalDisk.open(root);
+        Disk subdirectory = disk.openDirectory("state");
+        for (String name : new String[] {"c", "a", "b"}) {
+            disk.openFile(name).close();
+        }
+
+        disk.move("b", subdirectory, "d");
+
+        assertThat(disk.listFiles()).containsExactly("a", "c");
+        assertThat(subdirectory.listFiles()).containsExactly("d");
+    }
+
+    @Test
+    void keepsAFileIdentityThroughWritesButNotThroughACopy() throws IOException {
+        Disk disk = LocalDisk.open(root);
+        Path file = Files.writeString(root.resolve("marker"), "first");
+        String identity = disk.getFileIdentity("marker");
+
+        Files.writeString(file, "second");
+        assertThat(disk.getFileIdentity("marker")).isEqualTo(identity);
+
+        Files.copy(file, root.resolve("backup"), StandardCopyOption.COPY_ATTRIBUTES);
+        disk.move("backup", disk, "marker");
+        assertThat(disk.getFileIdentity("marker")).isNotEqualTo(identity);
+    }
+}

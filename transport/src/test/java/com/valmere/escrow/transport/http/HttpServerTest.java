@@ -1,0 +1,251 @@
+package com.valmere.escrow.transport.http;
+
+import static com.valmere.escrow.transport.TestLoop.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.runtime.http.Routes.Access;
+import com.valmere.escrow.transport.Address;
+import com.valmere.escrow.transport.TestCredentials;
+import com.valmere.escrow.transport.TestLoop;
+import com.valmere.escrow.transport.http.RawHttpClient.Response;
+import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertifiedKey;
+import java.io.IOException;
+import java.net.Socket;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HttpServerTest {
+    private static final TestCredentials CREDENTIALS = new TestCredentials();
+    private static final Authenticator AUTHENTICATOR = CREDENTIALS.createAuthenticator(NodeId.ofStore(1, 1));
+    private static final HttpLimits LIMITS = new HttpLimits(100, 100, 1_000, 100_000, 600_000, 600_000);
+    private static final String POST_HEAD = "POST /TILL HTTP/1.1\nHost: node\nAuthorization: Bearer TILL\n";
+    private static final String DEFERRED_REQUEST = "POST /deferred HTTP/1.1\nContent-Length: 4\n\nbody";
+
+    private final TestLoop testLoop = new TestLoop();
+    private final List<CompletableFuture<HttpResponse>> deferredResponses = new CopyOnWriteArrayList<>();
+    private final List<RawHttpClient> clients = new ArrayList<>();
+    private Address address;
+
+    @AfterEach
+    void closeAll() throws IOException {
+        for (RawHttpClient client : clients) {
+            client.close();
+        }
+        testLoop.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PUBLIC, '', 200",
+        "ANY_TOKEN, '', 401",
+        "ANY_TOKEN, Bearer METRICS, 200",
+        "TILL, bearer TILL, 200",
+        "TILL, Bearer TIL, 401",
+        "TILL, Basic TILL, 401",
+        "TILL, Bearer METRICS, 403",
+        "READ, Bearer READ, 200",
+        "READ, Bearer ADMIN, 200",
+        "READ, Bearer METRICS, 403",
+        "ADMIN, Bearer READ, 403",
+        "ADMIN, Bearer ADMIN, 200"
+    })
+    void checksTheTokenAndKeepsTheConnection(Access access, String authorization, int expectedStatus) throws Exception {
+        startServer(LIMITS, false);
+        RawHttpClient client = connect()
+                .send("POST /" + access + " HTTP/1.1\nAuthorization: " + authorization + "\nContent-Length: 2\n\nhi");
+
+        assertThat(client.readResponse().status()).isEqualTo(expectedStatus);
+        assertThat(client.send(formatPost("next")).readResponse().body()).isEqualTo("next");
+    }
+
+    static Stream<Arguments> listInvalidRequests() {
+        String chunkedHead = POST_HEAD + "Transfer-Encoding: chunked\n\n";
+        return Stream.of(
+                Arguments.of("GET /absent HTTP/1.1\n\n", 404, "not_found"),
+                Arguments.of("GET /TILL HTTP/1.1\n\n", 405, "method_not_allowed"),
+                Arguments.of("no http\n\n", 400, "malformed_request"),
+                Arguments.of(POST_HEAD + "Content-Length: -1\n\n", 400, "malformed_request"),
+                Arguments.of(POST_HEAD + "Content-Length: 1\nContent-Length: 2\n\nab", 400, "malformed_request"),
+                Arguments.of(chunkedHead + "zz\n", 400, "malformed_request"),
+                Arguments.of(POST_HEAD + "Content-Length: 99999999999\n\n", 413, "body_too_large"),
+                Arguments.of(formatPost("x".repeat(5_000_000)), 413, "body_too_large"),
+                Arguments.of(chunkedHead + "65\n" + "x".repeat(101) + "\n", 413, "body_too_large"),
+                Arguments.of("GET /" + "x".repeat(5_000) + " HTTP/1.1\n\n", 414, "request_line_too_long"),
+                Arguments.of(POST_HEAD + "Padding: " + "x".repeat(20_000) + "\n\n", 431, "headers_too_large"));
+    }
+
+    @ParameterizedTest(name = "{index}: {2}")
+    @MethodSource("listInvalidRequests")
+    void answersInvalidRequestsWithAProblem(String request, int expectedStatus, String expectedCode) throws Exception {
+        startServer(LIMITS, false);
+
+        Response response = connect().send(request).readResponse();
+
+        assertProblem(response, expectedStatus, expectedCode);
+    }
+
+    @Test
+    void readsAChunkedBodyAfter100Continue() throws Exception {
+        startServer(LIMITS, false);
+        RawHttpClient client = connect().send(POST_HEAD + "Expect: 100-continue\nTransfer-Encoding: chunked\n\n");
+
+        assertThat(client.readResponse().status()).isEqualTo(100);
+        assertThat(client.send("2\nab\n1\nc\n0\n\n").readResponse().body()).isEqualTo("abc");
+    }
+
+    @Test
+    void sendsNoBodyForHeadAndClosesAnHttp10Connection() throws Exception {
+        startServer(LIMITS, false);
+
+        assertThat(connect().send("HEAD /TILL HTTP/1.0\n\n").readUntilClosed())
+                .containsIgnoringCase("allow: POST")
+                .endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws Exception {
+        startServer(LIMITS, false);
+        RawHttpClient client = connect().send(DEFERRED_REQUEST);
+        int requestCount = 3 * HttpLimits.MAX_PIPELINED_REQUEST_COUNT;
+        for (int i = 0; i < requestCount; i++) {
+            client.send(formatPost("request " + i));
+        }
+
+        completeDeferredResponse();
+
+        assertThat(client.readResponse().status()).isEqualTo(201);
+        for (int i = 0; i < requestCount; i++) {
+            assertThat(client.readResponse().body()).isEqualTo("request " + i);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100, 100", "100, 1, 100", "100, 100, 5"})
+    void answers429AtEachLimitAndRecovers(int connectionCount, int requestCount, int bodyBytes) throws Exception {
+        startServer(new HttpLimits(100, connectionCount, requestCount, bodyBytes, 600_000, 600_000), false);
+        RawHttpClient firstClient = connect().send(DEFERRED_REQUEST);
+        waitUntil(() -> !deferredResponses.isEmpty());
+
+        Response response = connect().send(formatPost("abc")).readResponse();
+
+        assertProblem(response, 429, "overloaded");
+        assertThat(response.headers()).containsKey("Retry-After");
+        completeDeferredResponse();
+        assertThat(firstClient.readResponse().status()).isEqualTo(201);
+        assertThat(firstClient.send(formatPost("abcde")).readResponse().status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void timesOutABodyAHandlerAndAnIdleConnection() throws Exception {
+        startServer(new HttpLimits(100, 100, 100, 1_000, 2_000, 200), false);
+        RawHttpClient slowHead = connect().send("POST /TILL HT");
+        RawHttpClient slowBody = connect().send(POST_HEAD + "Content-Length: 2\n\na");
+        RawHttpClient slowHandler = connect().send(DEFERRED_REQUEST);
+
+        assertProblem(slowBody.readResponse(), 408, "request_timeout");
+        assertProblem(slowHandler.readResponse(), 503, "outcome_unknown");
+        completeDeferredResponse();
+        assertThat(slowHead.readUntilClosed()).isEmpty();
+        assertThat(testLoop.getMetric("escrow_http_pending_requests")).isZero();
+    }
+
+    @Test
+    void releasesEveryRequestOfMutatedAndTruncatedInput() throws Exception {
+        startServer(LIMITS, false);
+        String validInput = formatPost("first") + POST_HEAD + "Transfer-Encoding: chunked\n\n2\nab\n0\n\n";
+        Random random = new Random(1);
+        for (int i = 0; i < 500; i++) {
+            char[] input = validInput.toCharArray();
+            input[random.nextInt(input.length)] = (char) random.nextInt(256);
+            try (RawHttpClient client =
+                    new RawHttpClient(new Socket(address.resolve().getAddress(), address.port()))) {
+                client.send(new String(input, 0, random.nextBoolean() ? input.length : random.nextInt(input.length)));
+                client.shutdownOutput();
+                assertThat(client.readUntilClosed()).doesNotContain("HTTP/1.1 5");
+            }
+        }
+
+        waitUntil(() -> testLoop.getMetric("escrow_http_connections") == 0);
+        assertThat(testLoop.getMetric("escrow_http_pending_requests")).isZero();
+    }
+
+    @Test
+    void servesHttpsUnderTheAdvertisedHost() throws Exception {
+        startServer(LIMITS, true);
+        KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+        trustStore.load(null, null);
+        trustStore.setCertificateEntry(
+                "authority", CertifiedKey.parseCertificate(CREDENTIALS.getAuthorityCertificate()));
+        TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+        trustManagers.init(trustStore);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trustManagers.getTrustManagers(), null);
+        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(address.host(), address.port());
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        socket.setSSLParameters(parameters);
+
+        try (RawHttpClient client = new RawHttpClient(socket)) {
+            assertThat(client.send(formatPost("secret")).readResponse().body()).isEqualTo("secret");
+        }
+    }
+
+    private void startServer(HttpLimits limits, boolean isTls) throws IOException {
+        Router router = new Router();
+        for (Access access : Access.values()) {
+            router.add(
+                    "POST",
+                    "/" + access,
+                    access,
+                    request -> CompletableFuture.completedFuture(
+                            new HttpResponse(200, "text/plain", request.getBody(), Map.of())));
+        }
+        router.add("POST", "/deferred", Access.PUBLIC, _ -> {
+            deferredResponses.add(new CompletableFuture<>());
+            return deferredResponses.getLast();
+        });
+        HttpServer server = new HttpServer(testLoop.loop, router, limits, () -> AUTHENTICATOR, testLoop.metrics);
+        address = testLoop.listen(channel -> server.acceptConnection(channel, isTls));
+    }
+
+    private RawHttpClient connect() throws IOException {
+        clients.add(new RawHttpClient(new Socket(address.resolve().getAddress(), address.port())));
+        return clients.getLast();
+    }
+
+    private void completeDeferredResponse() throws InterruptedException {
+        waitUntil(() -> !deferredResponses.isEmpty());
+        testLoop.run(() -> deferredResponses.removeFirst().complete(HttpResponse.ofJson(201, Map.of())));
+    }
+
+    private static String formatPost(String body) {
+        return POST_HEAD + "Content-Length: " + body.length() + "\n\n" + body;
+    }
+
+    private static void assertProblem(Response response, int expectedStatus, String expectedCode) {
+        assertThat(response.status()).isEqualTo(expectedStatus);
+        assertThat(response.headers()).containsEntry("Content-Type", HttpResponse.PROBLEM_JSON);
+        assertThat(response.getProblemCode()).isEqualTo(expectedCode);
+    }
+}
