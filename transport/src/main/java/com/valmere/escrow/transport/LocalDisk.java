@@ -105,6 +105,11 @@ public final class LocalDisk implements Disk {
                 + Files.readAttributes(file, BasicFileAttributes.class).creationTime();
     }
 
+    @Override
+    public String getChangeStamp(String name) throws IOException {
+        return getFileIdentity(name) + "@" + Files.getAttribute(directory.resolve(name), "unix:ctime");
+    }
+
     private final class LocalFile implements DiskFile {
         private final FileChannel channel;
 

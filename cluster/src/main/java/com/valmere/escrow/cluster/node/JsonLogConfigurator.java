@@ -37,6 +37,8 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
         root.addAppender(appender);
         Level defaultLevel = System.getProperty(NODE_PROPERTY) == null ? Level.WARN : Level.INFO;
         root.setLevel(Level.toLevel(System.getenv("ESCROW_LOG_LEVEL"), defaultLevel));
+        // MicroRaft logs every pre-vote. The replica logs the changes of leadership itself.
+        loggerContext.getLogger("io.microraft").setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 

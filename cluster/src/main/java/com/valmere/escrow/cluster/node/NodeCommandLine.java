@@ -30,7 +30,7 @@ public final class NodeCommandLine {
         command.addAll(COMMON_OPTIONS);
         command.addAll(role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-        command.add("com.valmere.escrow.cluster.node.NodeMain");
+        command.add(NodeMain.class.getName());
         command.add(configFile.toAbsolutePath().toString());
         return command;
     }

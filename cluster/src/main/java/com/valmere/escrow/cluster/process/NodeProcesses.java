@@ -6,7 +6,9 @@ import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.NodeStatus;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.cluster.node.DataDirectories;
 import com.valmere.escrow.cluster.node.NodeCommandLine;
+import com.valmere.escrow.cluster.node.NodeMain;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +43,7 @@ public final class NodeProcesses {
     public void formatNodes(List<NodePlacement> nodes) {
         ParallelTasks.runAll(nodes, PARALLEL_TASK_COUNT, node -> {
             try {
-                java.nio.file.Files.createDirectories(directory.getDataDirectory(node));
+                DataDirectories.formatDirectory(directory.getConfigFile(node.id()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -120,7 +122,7 @@ public final class NodeProcesses {
     private ProcessSpec createSpec(NodePlacement node) {
         return new ProcessSpec(
                 node.id().toString(),
-                NodeCommandLine.class,
+                NodeMain.class,
                 directory.getConfigFile(node.id()),
                 () -> NodeCommandLine.buildCommand(node.id().role(), directory.getConfigFile(node.id())),
                 directory.root().resolve("logs", node.id() + ".log"),

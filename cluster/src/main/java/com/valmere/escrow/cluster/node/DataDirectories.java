@@ -1,0 +1,38 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.transport.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** An operator's changes to the data directory of a stopped node. They run on the node's own host. */
+public final class DataDirectories {
+    private DataDirectories() {}
+
+    /** Makes a node that has never run a founding member of its group. Fails unless its data directory is empty. */
+    public static void formatDirectory(Path configFile) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        Path directory = Path.of(config.dataDirectory());
+        try (var _ = new DataDirectoryLock(directory);
+                Stream<Path> entries = Files.list(directory)) {
+            // The root of a dedicated ext4 volume holds lost+found.
+            if (entries.anyMatch(
+                    entry -> !entry.endsWith(DataDirectoryLock.FILE_NAME) && !entry.endsWith("lost+found"))) {
+                throw new IOException("cannot format " + config.id() + ": " + directory + " is not empty");
+            }
+            RaftReplicaFactory.formatDisk(LocalDisk.open(directory), config.id());
+        }
+    }
+
+    /** Lets a node vote with a copied or restored data directory: see {@link RaftReplicaFactory#trustDisk}. */
+    public static void trustDirectory(Path configFile) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        Path directory = Path.of(config.dataDirectory());
+        try (var _ = new DataDirectoryLock(directory)) {
+            RaftReplicaFactory.trustDisk(LocalDisk.open(directory), config.id());
+        }
+    }
+}

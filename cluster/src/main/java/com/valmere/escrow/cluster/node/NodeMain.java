@@ -1,0 +1,84 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.hub.HubNode;
+import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.outbox.JdkHttpSender;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.runtime.Node;
+import com.valmere.escrow.runtime.NodeContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The main class of a node process. Its one argument is the node's {@code node.json}. It exits with 0 after SIGTERM or
+ * SIGINT, and with 1 if the node cannot start or halts.
+ */
+public final class NodeMain {
+    private NodeMain() {}
+
+    public static void main(String[] arguments) {
+        if (arguments.length != 1) {
+            System.err.println("usage: NodeMain NODE_JSON");
+            System.exit(2);
+        }
+        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> halt(thread.getName() + " failed", cause));
+        try {
+            runNode(NodeConfig.read(Path.of(arguments[0])));
+        } catch (IOException e) {
+            getLogger().error("cannot start: {}", e.getMessage());
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private static void runNode(NodeConfig config) throws IOException {
+        System.setProperty(JsonLogConfigurator.NODE_PROPERTY, config.id().toString());
+        NodeProcess process = new NodeProcess(config, NodeMain::halt);
+        process.start(context -> startNode(context, config));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            getLogger().info("shutting down");
+            process.prepareShutdown();
+            getLogger().info("stopped");
+            // Everything acknowledged is durable, so a stop needs no more cleanup than a crash.
+            Runtime.getRuntime().halt(0);
+        }));
+        getLogger()
+                .info(
+                        "listening on {} for peers and on {} for HTTP",
+                        config.peerListenAddress(),
+                        config.httpListenAddress());
+    }
+
+    static Node startNode(NodeContext context, NodeConfig config) {
+        ChainSettings settings = config.settings();
+        return switch (config.id().role()) {
+            case STORE -> throw new UnsupportedOperationException("store nodes are not implemented yet");
+            case HUB ->
+                HubNode.start(
+                        context,
+                        new RaftReplicaFactory(context, RaftSettings.SHARD),
+                        new HubSettings(
+                                settings.initialStoreCount(),
+                                settings.supplier(),
+                                settings.webhook(),
+                                new JdkHttpSender()));
+        };
+    }
+
+    private static void halt(String reason, Throwable cause) {
+        try {
+            getLogger().error("halting: {}", reason, cause);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    /** A static logger would configure logging before the node's id is known. */
+    private static Logger getLogger() {
+        return LoggerFactory.getLogger(NodeMain.class);
+    }
+}
