@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.archive.ArchiveService;
+import com.valmere.escrow.hub.directory.DirectoryPublisher;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
@@ -41,12 +42,14 @@ public final class HubNode implements Node {
     private HubNode(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
         this.context = context;
         this.ledger = new Ledger(context.id().group(), context.shardCount(), settings.initialStoreCount());
+        DirectoryPublisher directory = DirectoryPublisher.start(context, ledger);
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica);
         SessionService sessions = new SessionService(context, ledger, replica, submitter);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
-        LedgerServer server = new LedgerServer(ledger, replica, submitter, sessions::listLinks, () -> 0);
+        LedgerServer server =
+                new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         this.archive = ArchiveService.start(context, router);
 

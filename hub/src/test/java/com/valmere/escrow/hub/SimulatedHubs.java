@@ -1,0 +1,149 @@
+package com.valmere.escrow.hub;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.outbox.JdkHttpSender;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Three hubs of production nodes in the simulator, 25 ms apart and 20 ms from the stores. */
+public final class SimulatedHubs {
+    public static final int SHARD_COUNT = 2;
+
+    public record Response(int status, JsonNode body, Map<String, String> headers) {
+        public String getText(String field) {
+            return body.required(field).asString();
+        }
+
+        public long getLong(String field) {
+            return body.required(field).asLong();
+        }
+    }
+
+    public final Simulator simulator;
+    private final HubSettings settings;
+
+    public SimulatedHubs(long seed, int storeCount) {
+        this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, new JdkHttpSender()));
+    }
+
+    public SimulatedHubs(Simulator simulator, HubSettings settings) {
+        this.simulator = simulator;
+        this.settings = settings;
+        simulator.getNetwork().setConditions(SimulatedHubs::getLinkConditions);
+        for (int shard = 1; shard <= SHARD_COUNT; shard++) {
+            for (NodeId id : NodeId.ofHub(1, shard).getGroupMembers()) {
+                try {
+                    RaftReplicaFactory.formatDisk(simulator.getHost(id).getDisk(), id);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                startNode(id);
+            }
+        }
+        IntStream.rangeClosed(1, SHARD_COUNT).forEach(this::awaitLeader);
+    }
+
+    public static LinkConditions getLinkConditions(NodeId sender, NodeId recipient) {
+        if (sender.role() != recipient.role()) {
+            return LinkConditions.LOCAL.withRoundTripMs(20);
+        }
+        return sender.replica() == recipient.replica()
+                ? LinkConditions.LOCAL
+                : LinkConditions.LOCAL.withRoundTripMs(25);
+    }
+
+    public void startNode(NodeId id) {
+        SimulatedHost host = simulator.getHost(id);
+        NodeContext context = host.start();
+        HubNode.start(context, new RaftReplicaFactory(context, RaftSettings.SHARD), settings)
+                .registerRoutes(host.getRoutes());
+    }
+
+    public NodeId awaitLeader(int shard) {
+        for (int attempt = 0; attempt < 300; attempt++) {
+            for (NodeId id : NodeId.ofHub(1, shard).getGroupMembers()) {
+                if (simulator.getHost(id).isRunning()
+                        && send(id, "GET", "/v1/status", "")
+                                .body()
+                                .required("is_leader")
+                                .asBoolean()) {
+                    return id;
+                }
+            }
+            simulator.runFor(100);
+        }
+        throw new AssertionError("shard " + shard + " elected no leader");
+    }
+
+    /** Returns a node that is running. */
+    public NodeId getAnyNode() {
+        return NodeId.ofHub(1, 1).getGroupMembers().stream()
+                .filter(id -> simulator.getHost(id).isRunning())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** In {@code body}, an apostrophe stands for a quotation mark. {@code headers} alternates names and values. */
+    public CompletableFuture<HttpResponse> sendAsync(
+            NodeId node, String method, String target, String body, String... headers) {
+        Map<String, String> headerMap = headers.length == 0 ? Map.of() : Map.of(headers[0], headers[1]);
+        return simulator
+                .getHost(node)
+                .sendRequest(method, target, headerMap, body.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    public Response send(NodeId node, String method, String target, String body, String... headers) {
+        HttpResponse response = simulator.await(sendAsync(node, method, target, body, headers));
+        return new Response(response.status(), Json.MAPPER.readTree(response.body()), response.headers());
+    }
+
+    public Response send(String method, String target, String body) {
+        return send(getAnyNode(), method, target, body);
+    }
+
+    /** Returns a response whose status is 200. */
+    public Response get(String target) {
+        Response response = send("GET", target, "");
+        assertThat(response.status()).as("GET %s: %s", target, response.body()).isEqualTo(200);
+        return response;
+    }
+
+    public Response adjustItem(String sku, String idempotencyKey, String body) {
+        return send(getAnyNode(), "POST", "/v1/items/" + sku + "/adjustments", body, "Idempotency-Key", idempotencyKey);
+    }
+
+    public void importProduct(String sku, long stock) {
+        String body = "{'rows':[{'sku':'%s','name':'Test','unit':'each','stock':%d}]}".formatted(sku, stock);
+        assertThat(send("POST", "/v1/imports/products", body).getLong("applied_count"))
+                .isEqualTo(1);
+        assertThat(get("/v1/propagation").getLong("lagging_store_count")).isZero();
+    }
+
+    /** Follows {@code next} to the last page. {@code target} must have a query string. */
+    public List<JsonNode> listAll(String target, String listName) {
+        List<JsonNode> elements = new ArrayList<>();
+        for (String after = "0"; after != null; ) {
+            JsonNode page = get(target + "&after=" + after).body();
+            page.required(listName).forEach(elements::add);
+            after = page.required("next").isNull() ? null : page.get("next").asString();
+        }
+        return elements;
+    }
+}

@@ -1,0 +1,224 @@
+package com.valmere.escrow.hub.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.ScriptedStore;
+import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.hub.outbox.HttpSender.Answered;
+import com.valmere.escrow.hub.outbox.HttpSender.NotSent;
+import com.valmere.escrow.hub.outbox.HttpSender.Result;
+import com.valmere.escrow.hub.outbox.HttpSender.Unanswered;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulator.Simulator;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class OutboxTest {
+    private static final URI SUPPLIER_URL = URI.create("http://supplier.test/");
+    private static final URI WEBHOOK_URL = URI.create("http://webhook.test/");
+    private static final Result TIMEOUT = new Unanswered("timeout");
+
+    private record Request(URI url, String key, JsonNode body) {}
+
+    private final List<Request> requests = new ArrayList<>();
+    private Function<Request, Result> receiver = _ -> new Answered(200);
+    private int openRequestCount;
+    private int maxOpenRequestCount;
+    private Simulator simulator;
+    private SimulatedHubs hubs;
+    private ScriptedStore store;
+
+    private void startChain(long seed, long deduplicationWindowMs) {
+        simulator = new Simulator(seed, SimulatedHubs.SHARD_COUNT);
+        Receiver supplier = new Receiver(SUPPLIER_URL, deduplicationWindowMs);
+        hubs = new SimulatedHubs(
+                simulator, new HubSettings(1, supplier, Receiver.ofDeduplicating(WEBHOOK_URL), this::post));
+        store = ScriptedStore.connectStores(simulator, 1).getFirst();
+    }
+
+    private CompletableFuture<Result> post(URI url, String key, byte[] body) {
+        requests.add(new Request(url, key, Json.MAPPER.readTree(body)));
+        maxOpenRequestCount = Math.max(maxOpenRequestCount, ++openRequestCount);
+        Result result = receiver.apply(requests.getLast());
+        CompletableFuture<Result> future = new CompletableFuture<>();
+        simulator.schedule(result.equals(TIMEOUT) ? HttpSender.TIMEOUT_MS : 30, () -> {
+            openRequestCount--;
+            future.complete(result);
+        });
+        return future;
+    }
+
+    @Test
+    void retriesUnderOneKeyWithBackoffUntilTheSupplierIsBack() {
+        startChain(1, Long.MAX_VALUE);
+        receiver = _ -> new Answered(503);
+        addCharges("acme", 1, 1);
+        simulator.runFor(120_000);
+        assertThat(getOnlyAction().get("state").asString()).isEqualTo("pending");
+        assertThat(requests).hasSizeBetween(12, 30);
+
+        receiver = _ -> new Answered(201);
+        simulator.runFor(11_000);
+
+        assertThat(getOnlyAction().get("state").asString()).isEqualTo("done");
+        assertThat(requests).containsOnly(requests.getFirst());
+        assertThat(requests.getFirst().body())
+                .hasToString("{\"store\":1,\"till\":\"7\",\"sequence\":1,\"supplier\":\"acme\",\"amount\":100}");
+    }
+
+    @Test
+    void actionsThatHangDelayNoOther() {
+        startChain(1, Long.MAX_VALUE);
+        receiver = request -> request.body().get("supplier").asString().equals("slow") ? TIMEOUT : new Answered(200);
+        addCharges("slow", 1, 100);
+        simulator.runFor(45_000);
+
+        addCharges("acme", 101, 1);
+        simulator.runFor(500);
+
+        assertThat(listActions("done")).hasSize(1);
+        assertThat(maxOpenRequestCount).isEqualTo(DeliveryQueue.MAX_CONCURRENT_ATTEMPT_COUNT);
+    }
+
+    @Test
+    void rejectedActionFailsUntilAnOperatorRetriesIt() {
+        startChain(1, Long.MAX_VALUE);
+        receiver = _ -> new Answered(400);
+        addCharges("acme", 1, 1);
+        simulator.runFor(30_000);
+        assertThat(listActions("failed")).hasSize(1);
+        assertThat(requests).hasSize(1);
+
+        receiver = _ -> new Answered(200);
+        assertThat(changeOnlyAction("retry", "")).isEqualTo(200);
+        simulator.runFor(1_000);
+
+        assertThat(listActions("done")).hasSize(1);
+        assertThat(requests).hasSize(2).containsOnly(requests.getFirst());
+        assertThat(changeOnlyAction("retry", "")).isEqualTo(409);
+    }
+
+    @Test
+    void lostReplyOfAReceiverWithoutDeduplicationIsInDoubtAndNeverResent() {
+        startChain(1, 0);
+        receiver = _ -> requests.size() < 3 ? new NotSent("refused") : TIMEOUT;
+        addCharges("acme", 1, 1);
+        simulator.runFor(60_000);
+        assertThat(listActions("in_doubt")).hasSize(1);
+
+        assertThat(changeOnlyAction("resolve", "{'state':'done','note':'on the statement'}"))
+                .isEqualTo(200);
+        simulator.runFor(30_000);
+
+        assertThat(getOnlyAction().get("detail").asString()).endsWith("on the statement");
+        assertThat(listActions("done")).hasSize(1);
+        assertThat(requests).hasSize(3);
+    }
+
+    @Test
+    void openAttemptIsInDoubtOnceItsKeyHasExpired() {
+        startChain(1, AttemptRules.KEY_EXPIRY_MARGIN_MS + 20_000);
+        receiver = _ -> requests.size() == 1 ? new Answered(500) : new NotSent("refused");
+        addCharges("acme", 1, 1);
+
+        simulator.runFor(15_000);
+        assertThat(listActions("pending")).hasSize(1);
+        simulator.runFor(20_000);
+        assertThat(listActions("in_doubt")).hasSize(1);
+    }
+
+    @Test
+    void rejectionAfterALostReplyIsInDoubt() {
+        startChain(1, Long.MAX_VALUE);
+        receiver = _ -> requests.size() == 1 ? new Unanswered("reset") : new Answered(401);
+        addCharges("acme", 1, 1);
+        simulator.runFor(5_000);
+
+        assertThat(listActions("in_doubt")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void noChargeIsSentTwiceWithoutDeduplicationWhileLeadersCrash(long seed) {
+        startChain(seed, 0);
+        RandomGenerator random = simulator.createRandom();
+        for (int round = 0; round < 6; round++) {
+            addCharges("acme", round * 100 + 1, 100);
+            simulator.runFor(random.nextInt(250));
+            NodeId leader = hubs.awaitLeader(1);
+            simulator.getHost(leader).losePower();
+            simulator.runFor(100);
+            hubs.startNode(leader);
+        }
+        simulator.runFor(10_000);
+
+        assertThat(requests).doesNotHaveDuplicates();
+        assertThat(listActions("in_doubt"))
+                .isNotEmpty()
+                .hasSize(600 - listActions("done").size());
+        assertThat(requests)
+                .extracting(Request::key)
+                .containsAll(listActions("done").stream()
+                        .map(action -> action.get("idempotency_key").asString())
+                        .toList());
+    }
+
+    @Test
+    void compensationReachesTheWebhook() {
+        startChain(1, Long.MAX_VALUE);
+        hubs.importProduct("toy", 0);
+        hubs.adjustItem("toy", "a", "{'quantity':5,'reason':'launch','allocation':'even'}");
+        simulator.getNetwork().isolate(store.id::equals);
+        hubs.adjustItem("toy", "b", "{'quantity':-5,'reason':'count'}");
+        store.beginNewEpoch();
+        store.sell("toy", 3);
+
+        simulator.getNetwork().healAll();
+        simulator.runFor(3_000);
+
+        assertThat(requests).singleElement().satisfies(request -> {
+            assertThat(request.url()).isEqualTo(WEBHOOK_URL);
+            assertThat(request.body())
+                    .isEqualTo(hubs.get("/v1/compensations").body().at("/compensations/0"));
+            assertThat(request.body().get("quantity").asLong()).isEqualTo(3);
+        });
+    }
+
+    private void addCharges(String supplier, int firstSequence, int count) {
+        store.getSession(1).reportFields(report -> {
+            for (int sequence = firstSequence; sequence < firstSequence + count; sequence++) {
+                report.addSupplierCharges(SupplierCharge.newBuilder()
+                        .setPosition(sequence)
+                        .setTill("7")
+                        .setSequence(sequence)
+                        .setSupplier(supplier)
+                        .setAmount(100));
+            }
+        });
+        simulator.runUntil(store.getSession(1)::isMerged);
+    }
+
+    private List<JsonNode> listActions(String state) {
+        return hubs.listAll("/v1/external-actions?limit=50&state=" + state, "external_actions");
+    }
+
+    private JsonNode getOnlyAction() {
+        return hubs.get("/v1/external-actions").body().at("/external_actions/0");
+    }
+
+    private int changeOnlyAction(String verb, String body) {
+        return hubs.send("POST", "/v1/external-actions/" + getOnlyAction().get("id") + "/" + verb, body)
+                .status();
+    }
+}

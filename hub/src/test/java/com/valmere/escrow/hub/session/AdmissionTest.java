@@ -1,0 +1,84 @@
+package com.valmere.escrow.hub.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.ScriptedStore;
+import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.Simulator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Bulk work must not delay the small reports and borrows of other stores. All times are simulated. */
+class AdmissionTest {
+    @Test
+    void borrowOvertakesTheCatchUpReportsOfOtherStores() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 41);
+        Simulator simulator = hubs.simulator;
+        List<ScriptedStore> stores = ScriptedStore.connectStores(simulator, 41);
+        hubs.importProduct("milk", 1_000_000);
+        ScriptedStore borrower = stores.getFirst();
+        int shard = borrower.getSession("milk").shard;
+        long[] accountKeys = IntStream.range(0, 60_000)
+                .mapToLong(account -> Keys.ofAccount(Integer.toString(account)))
+                .filter(key -> Keys.getShard(key, SimulatedHubs.SHARD_COUNT) == shard)
+                .toArray();
+        List<ScriptedStore.Session> catchUps =
+                stores.stream().skip(1).map(store -> store.getSession(shard)).toList();
+        for (ScriptedStore.Session session : catchUps) {
+            session.reportSums(sums -> {
+                for (long key : accountKeys) {
+                    sums.addCredited(key, 1);
+                }
+            });
+        }
+        simulator.runUntil(() -> catchUps.stream().anyMatch(ScriptedStore.Session::isMerged));
+
+        long quantity = borrower.getSlice("milk") + 1;
+        borrower.borrow("milk", quantity);
+        simulator.runUntil(() -> borrower.getSlice("milk") >= quantity, 150);
+
+        assertThat(catchUps).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(20);
+        simulator.runUntil(() -> catchUps.stream().allMatch(ScriptedStore.Session::isMerged), 5_000);
+        String target = "/v1/accounts/" + Keys.formatAccount(accountKeys[0]);
+        assertThat(hubs.send("GET", target, "").getLong("parked_points")).isEqualTo(catchUps.size());
+    }
+
+    @Test
+    void catalogueCrossesASlowLinkWithoutCostingTheLease() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 1);
+        Simulator simulator = hubs.simulator;
+        ScriptedStore store = ScriptedStore.connectStores(simulator, 1).getFirst();
+        LinkConditions slowLink = LinkConditions.LOCAL.withRoundTripMs(600).withBytesPerSecond(375_000);
+        simulator
+                .getNetwork()
+                .setConditions((NodeId sender, NodeId recipient) -> sender.role() == recipient.role()
+                        ? SimulatedHubs.getLinkConditions(sender, recipient)
+                        : slowLink);
+        int itemCount = 40_000;
+        for (int first = 0; first < itemCount; first += 20_000) {
+            String rows = IntStream.range(first, first + 20_000)
+                    .mapToObj("{'sku':'%064d','name':'','unit':'each','stock':100}"::formatted)
+                    .collect(Collectors.joining(","));
+            hubs.sendAsync(hubs.getAnyNode(), "POST", "/v1/imports/products", "{'rows':[" + rows + "]}");
+        }
+
+        simulator.runUntil(
+                () -> {
+                    long leaseAgeMs = simulator.getTimeMs()
+                            - store.getSession(1).replies.stream()
+                                    .mapToLong(reply -> reply.getRenewalTimeMs())
+                                    .max()
+                                    .orElseThrow();
+                    assertThat(leaseAgeMs).isLessThan(simulator.getTimeouts().leaseMs());
+                    return store.getSession(1).catalogSize + store.getSession(2).catalogSize == itemCount;
+                },
+                15_000);
+
+        assertThat(store.isConnected()).isTrue();
+    }
+}
