@@ -19,7 +19,9 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             ClusterCommand.class,
             ImportCommand.class,
+            ExportCommand.class,
             StoreCommand.class,
+            SupplierCommand.class,
             InitCommand.class,
             HostCommand.class,
             NodeCommand.class,

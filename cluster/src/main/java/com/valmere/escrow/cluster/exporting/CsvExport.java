@@ -1,0 +1,89 @@
+package com.valmere.escrow.cluster.exporting;
+
+import com.valmere.escrow.cluster.api.HubClient;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Writes the ledger's balances as CSV that a spreadsheet opens without running a formula, rounding an identifier or
+ * misreading UTF-8. It streams, so its memory does not depend on the number of rows.
+ */
+public final class CsvExport {
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+    /** Text that a spreadsheet would take for a formula, also after leading white space or full-width. */
+    private static final Pattern FORMULA =
+            Pattern.compile("(?U)\\s*[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20'].*", Pattern.DOTALL);
+
+    /** Text that a spreadsheet would take for a number or a date, losing leading zeros and digits beyond the 15th. */
+    private static final Pattern NUMBER = Pattern.compile("\\s*[\\d.][\\d.,:/\\-\\s]*([eE][+-]?\\d+)?");
+
+    /** A formula after a separator of another locale, at which a spreadsheet may start a new cell. */
+    private static final Pattern EMBEDDED_FORMULA = Pattern.compile("(?<=[;\\t])(?=[\\s\"]*[=+\\-@])");
+
+    public enum Subject {
+        PRODUCTS,
+        ACCOUNTS,
+        GIFT_CARDS
+    }
+
+    private CsvExport() {}
+
+    /** Returns the number of rows. Unless {@code protectsText}, text is written unchanged, for a program to read. */
+    public static long exportBalances(HubClient hubs, Subject subject, Writer output, boolean protectsText)
+            throws IOException {
+        return switch (subject) {
+            case PRODUCTS ->
+                writeRows(
+                        hubs.streamList("/v1/items", "items"),
+                        "sku,name,unit,on_hand,debt,sold,held,compensated,imported,adjusted,blocked",
+                        output,
+                        protectsText);
+            case ACCOUNTS ->
+                writeRows(
+                        streamBalances(hubs, "account"),
+                        "account,balance,debt,held,imported,is_parked",
+                        output,
+                        protectsText);
+            case GIFT_CARDS ->
+                writeRows(streamBalances(hubs, "gift_card"), "gift_card_id,balance,held", output, protectsText);
+        };
+    }
+
+    static long writeRows(Stream<JsonNode> rows, String header, Writer output, boolean protectsText)
+            throws IOException {
+        if (protectsText) {
+            output.write(BYTE_ORDER_MARK);
+        }
+        List<String> columns = List.of(header.split(","));
+        CsvWriter csv = CsvWriter.builder().build(output).writeRecord(columns);
+        long rowCount = 0;
+        for (Iterator<JsonNode> iterator = rows.iterator(); iterator.hasNext(); rowCount++) {
+            JsonNode row = iterator.next();
+            csv.writeRecord(columns.stream()
+                    .map(row::required)
+                    .map(value -> protectsText && value.isString() ? protectText(value.asString()) : value.asString())
+                    .toList());
+        }
+        csv.flush();
+        return rowCount;
+    }
+
+    /** An apostrophe makes a spreadsheet keep the cell as text. */
+    static String protectText(String text) {
+        boolean needsPrefix =
+                FORMULA.matcher(text).matches() || NUMBER.matcher(text).matches();
+        return (needsPrefix ? "'" : "") + EMBEDDED_FORMULA.matcher(text).replaceAll("'");
+    }
+
+    private static Stream<JsonNode> streamBalances(HubClient hubs, String kind) {
+        return hubs.streamList("/v1/balances", "balances")
+                .filter(balance -> balance.required("kind").asString().equals(kind));
+    }
+}
