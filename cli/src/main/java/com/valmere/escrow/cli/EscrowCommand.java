@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             HostCommand.class,
             NodeCommand.class,
+            CredentialsCommand.class,
             CommandLine.HelpCommand.class,
         },
         footer = {"  escrow demo", "  escrow cluster up --dir /tmp/chain", "  escrow import --help"})

@@ -17,20 +17,29 @@ import java.util.TreeMap;
 /**
  * The content of a deployment's {@code secrets.json}, which stays with the operator. Its collections are mutable.
  *
- * @param authorities every trusted authority; the first one issues certificates
+ * @param authorities the trusted authorities, oldest first: one, or two during a rotation
+ * @param issuerIndex the authority that issues certificates
  * @param tokens the valid tokens by {@link TokenName}, newest first
  * @param generations the current certificate generation of each node that was ever revoked
  */
 public record Secrets(
-        List<CertifiedKey> authorities, Map<String, List<String>> tokens, Map<NodeId, Integer> generations) {
+        List<CertifiedKey> authorities,
+        int issuerIndex,
+        Map<String, List<String>> tokens,
+        Map<NodeId, Integer> generations) {
     private static final int TOKEN_SIZE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     static Secrets generate() {
         return new Secrets(
                 new ArrayList<>(List.of(CertificateAuthority.generateAuthorityKey())),
+                0,
                 new TreeMap<>(),
                 new HashMap<>());
+    }
+
+    Secrets withIssuerIndex(int index) {
+        return new Secrets(authorities, index, tokens, generations);
     }
 
     /** Returns the newest token of {@code name}. */
@@ -65,7 +74,7 @@ public record Secrets(
         Map<NodeId, Integer> minGenerations = new HashMap<>(generations);
         minGenerations.keySet().removeIf(peer -> !node.id().canCommunicateWith(peer));
         return new NodeCredentials(
-                new CertificateAuthority(authorities.getFirst()).issueNodeKey(subject, node.advertisedHost()),
+                new CertificateAuthority(authorities.get(issuerIndex)).issueNodeKey(subject, node.advertisedHost()),
                 authorities.stream().map(CertifiedKey::certificate).toList(),
                 minGenerations,
                 TokenName.listAcceptedBy(node.id()).stream()

@@ -36,6 +36,10 @@ public record TokenName(TokenRole role, int store) {
         return node.role() == NodeId.Role.HUB ? List.of(ADMIN, READ, METRICS) : List.of(ofTill(node.group()), METRICS);
     }
 
+    boolean isAcceptedBy(NodeId node) {
+        return listAcceptedBy(node).contains(this);
+    }
+
     @Override
     public String toString() {
         return role == TokenRole.TILL ? TILL_PREFIX + store : role.name().toLowerCase(Locale.ROOT);

@@ -22,6 +22,7 @@ final class CredentialsFile {
     private final Path file;
     private volatile Authenticator authenticator;
     private String loadedVersion;
+    private boolean isCurrent = true;
 
     CredentialsFile(NodeId node, Path file) throws IOException {
         this.node = node;
@@ -32,6 +33,11 @@ final class CredentialsFile {
 
     Authenticator getAuthenticator() {
         return authenticator;
+    }
+
+    /** Returns false while the file is invalid, and earlier credentials are in use. Call it on the event loop. */
+    boolean isCurrent() {
+        return isCurrent;
     }
 
     /** Calls {@code listener} on {@code loop} after each reload. */
@@ -45,6 +51,7 @@ final class CredentialsFile {
             loadedVersion = version;
             loop.runInBackground(this::loadAuthenticator).whenComplete((loaded, failure) -> {
                 watch(loop, listener);
+                isCurrent = failure == null;
                 if (failure == null) {
                     authenticator = loaded;
                     LOGGER.info("reloaded {}", file);

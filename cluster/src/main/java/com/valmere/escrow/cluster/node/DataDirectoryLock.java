@@ -4,6 +4,7 @@ import com.valmere.escrow.transport.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -18,10 +19,18 @@ final class DataDirectoryLock implements Closeable {
         LocalDisk.open(dataDirectory);
         channel =
                 FileChannel.open(dataDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
+        if (!tryLock()) {
             channel.close();
             throw new IOException(
                     "data directory " + dataDirectory + " is in use by another process. Stop that node first.");
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
         }
     }
 

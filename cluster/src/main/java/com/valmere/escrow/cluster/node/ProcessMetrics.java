@@ -32,6 +32,10 @@ final class ProcessMetrics {
                 "Unix time at which the node's certificate expires.",
                 () -> credentials.getAuthenticator().getExpiryTime().getEpochSecond());
         metrics.registerGauge(
+                "escrow_credentials_current",
+                "0 if the credentials file changed and cannot be loaded.",
+                () -> credentials.isCurrent() ? 1 : 0);
+        metrics.registerGauge(
                 "escrow_disk_free_bytes", "Usable space on the data directory's disk.", dataDirectory::getUsableSpace);
         metrics.registerGauge(
                 "escrow_disk_size_bytes", "Size of the data directory's disk.", dataDirectory::getTotalSpace);

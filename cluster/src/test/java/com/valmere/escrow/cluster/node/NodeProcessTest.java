@@ -1,0 +1,144 @@
+package com.valmere.escrow.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.Deployment;
+import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.cluster.config.TokenName;
+import com.valmere.escrow.cluster.process.Ports;
+import com.valmere.escrow.runtime.Node;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Timeouts;
+import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.transport.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+    private static final NodeId NODE = NodeId.ofHub(1, 1);
+
+    private final HttpClient client = HttpClient.newHttpClient();
+    private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Void> handoverStart = new CompletableFuture<>();
+    private DeploymentDirectory directory;
+    private NodeConfig config;
+    private NodeProcess process;
+
+    @BeforeEach
+    void startProcess(@TempDir Path root) throws IOException {
+        int port = ThreadLocalRandom.current()
+                .ints(14_000, 15_999)
+                .filter(first ->
+                        Ports.canBind(Address.ofLoopback(first)) && Ports.canBind(Address.ofLoopback(first + 1)))
+                .findFirst()
+                .orElseThrow();
+        directory = new DeploymentDirectory(root);
+        directory.create(new Deployment(
+                new ChainSettings(1, 0, Timeouts.DEFAULT, null, null),
+                NODE.getGroupMembers().stream()
+                        .map(id -> NodePlacement.ofHost(id, id.replica(), Address.LOOPBACK_HOST, port, port + 1))
+                        .toList()));
+        config = NodeConfig.read(directory.getConfigFile(NODE));
+        process = new NodeProcess(config, (_, cause) -> haltCauses.add(cause));
+        process.start(_ -> new IdleNode());
+    }
+
+    @AfterEach
+    void closeProcess() throws IOException {
+        client.close();
+        process.close();
+        assertThat(haltCauses).isEmpty();
+    }
+
+    @Test
+    void servesTheSystemEndpoints() throws IOException {
+        String token = directory.readSecrets().getToken(TokenName.METRICS);
+
+        assertThat(sendGet("/healthz", "").statusCode()).isEqualTo(200);
+        assertThat(sendGet("/openapi.yaml", "").body()).contains("openapi: 3.1");
+        assertThat(sendGet("/metrics", "").statusCode()).isEqualTo(401);
+        assertThat(sendGet("/metrics", token).body())
+                .contains("escrow_node_ready{group=\"1\",node=\"hub-1-1\",role=\"hub\"} 1")
+                .contains("escrow_http_responses_total{status=\"401\"} 1");
+    }
+
+    @Test
+    void handsLeadershipOverAndReportsNotReadyAtShutdown() {
+        assertThat(sendGet("/readyz", "").statusCode()).isEqualTo(200);
+
+        process.prepareShutdown();
+
+        assertThat(handoverStart).isDone();
+        assertThat(sendGet("/readyz", "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void refusesTheCredentialsOfAnotherNode() {
+        assertThatThrownBy(() -> new CredentialsFile(NODE, directory.getCredentialsFile(NodeId.ofHub(2, 1))))
+                .hasMessageEndingWith("the certificate belongs to hub-2-1, not to hub-1-1");
+    }
+
+    @Test
+    void keepsItsCredentialsWhileTheirFileIsInvalid() throws IOException {
+        String token = directory.readSecrets().getToken(TokenName.METRICS);
+
+        Files.writeString(directory.getCredentialsFile(NODE), "{");
+
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> sendGet("/metrics", token).body().contains("escrow_credentials_current 0")))
+                .isTrue();
+    }
+
+    @Test
+    void formatsOnlyAnEmptyDataDirectoryThatIsNotInUse() throws IOException {
+        Path stoppedNode = directory.getConfigFile(NodeId.ofHub(2, 1));
+        DataDirectories.formatDirectory(stoppedNode);
+
+        assertThatThrownBy(() -> DataDirectories.formatDirectory(stoppedNode)).hasMessageEndingWith("is not empty");
+        assertThatThrownBy(() -> DataDirectories.formatDirectory(directory.getConfigFile(NODE)))
+                .hasMessageContaining("is in use");
+    }
+
+    private HttpResponse<String> sendGet(String path, String token) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + config.httpListenAddress() + path))
+                .header("Authorization", "Bearer " + token)
+                .build();
+        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    }
+
+    private final class IdleNode implements Node {
+        @Override
+        public void registerRoutes(Routes routes) {}
+
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Void> prepareShutdown() {
+            handoverStart.complete(null);
+            return handoverStart;
+        }
+    }
+}
