@@ -6,15 +6,19 @@ import it.unimi.dsi.fastutil.HashCommon;
 public final class Skus {
     public static final int MAX_LENGTH = 64;
 
-    private static final int GTIN_LENGTH = 14;
+    public static final int GTIN_LENGTH = 14;
 
     private Skus() {}
 
     /** Pads an 8, 12 or 13 digit GTIN to 14 digits, and returns any other text unchanged. */
     public static String canonicalize(String sku) {
         int length = sku.length();
-        boolean isShortGtin = (length == 8 || length == 12 || length == 13) && isAllDigits(sku);
+        boolean isShortGtin = isShortGtinLength(length) && isAllDigits(sku);
         return isShortGtin ? "0".repeat(GTIN_LENGTH - length) + sku : sku;
+    }
+
+    public static boolean isShortGtinLength(int length) {
+        return length == 8 || length == 12 || length == 13;
     }
 
     /** Returns the shard that owns {@code sku}, from 1. The Java specification fixes {@link String#hashCode}. */

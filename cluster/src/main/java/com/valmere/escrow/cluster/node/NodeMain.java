@@ -9,6 +9,7 @@ import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.StoreNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -56,7 +57,8 @@ public final class NodeMain {
     static Node startNode(NodeContext context, NodeConfig config) {
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
-            case STORE -> throw new UnsupportedOperationException("store nodes are not implemented yet");
+            case STORE ->
+                StoreNode.start(context, new RaftReplicaFactory(context, RaftSettings.STORE), config.region());
             case HUB ->
                 HubNode.start(
                         context,

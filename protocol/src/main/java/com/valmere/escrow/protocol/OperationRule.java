@@ -1,0 +1,76 @@
+package com.valmere.escrow.protocol;
+
+import static com.valmere.escrow.protocol.PartitionRule.ALLOW;
+import static com.valmere.escrow.protocol.PartitionRule.BLOCK;
+import static com.valmere.escrow.protocol.PartitionRule.BOUNDED;
+import static com.valmere.escrow.protocol.PartitionRule.QUEUE;
+
+/** The rule table. Stores enforce it, and {@code GET /v1/rules} and docs/rules.md are generated from it. */
+public enum OperationRule {
+    SALE(
+            OperationType.SALE,
+            "lines, redemption, gift card",
+            BOUNDED,
+            "Other stores spend the same stock, points and balances."),
+    EARNING(OperationType.SALE, "earning", ALLOW, "Earned points only raise a balance."),
+    VOID(OperationType.VOID, "all", ALLOW, "The store holds the sale that it undoes."),
+    RETURN(
+            OperationType.RETURN,
+            "all",
+            ALLOW,
+            "The goods are back. Reversed points that were already spent become a debt."),
+    DELIVERY(OperationType.DELIVERY, "reason delivery", ALLOW, "The goods have arrived, and can be sold at once."),
+    FOUND_STOCK(
+            OperationType.DELIVERY,
+            "reason found",
+            BLOCK,
+            "Only the ledger can tell that goods are missing from it, and not just from the slice."),
+    WRITE_OFF(OperationType.WRITE_OFF, "all", BOUNDED, "It removes stock, as a sale does."),
+    ACCOUNT_SIGNUP(OperationType.ACCOUNT_SIGNUP, "all", BLOCK, "An account number must be unique in the chain."),
+    GIFT_CARD_ISSUE(OperationType.GIFT_CARD_ISSUE, "all", BLOCK, "A code must be unique in the chain."),
+    SUPPLIER_CHARGE(OperationType.SUPPLIER_CHARGE, "all", QUEUE, "A charge cannot be undone.");
+
+    private final OperationType type;
+    private final String scope;
+    private final PartitionRule rule;
+    private final String reason;
+
+    OperationRule(OperationType type, String scope, PartitionRule rule, String reason) {
+        this.type = type;
+        this.scope = scope;
+        this.rule = rule;
+        this.reason = reason;
+    }
+
+    /** Returns the strictest row that applies. The switch is exhaustive, so every operation has a rule. */
+    public static OperationRule of(Operation operation) {
+        return switch (operation) {
+            case Operation.Sale sale ->
+                sale.lines().isEmpty() && sale.redeemPoints() == 0 && sale.giftCard() == null ? EARNING : SALE;
+            case Operation.VoidSale _ -> VOID;
+            case Operation.Return _ -> RETURN;
+            case Operation.Delivery delivery -> delivery.isFound() ? FOUND_STOCK : DELIVERY;
+            case Operation.WriteOff _ -> WRITE_OFF;
+            case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
+            case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
+            case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;
+        };
+    }
+
+    public OperationType getType() {
+        return type;
+    }
+
+    /** Returns the parts or variants of the operation to which this row applies. */
+    public String getScope() {
+        return scope;
+    }
+
+    public PartitionRule getRule() {
+        return rule;
+    }
+
+    public String getReason() {
+        return reason;
+    }
+}

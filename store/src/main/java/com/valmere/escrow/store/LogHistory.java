@@ -1,0 +1,52 @@
+package com.valmere.escrow.store;
+
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.store.history.HistorySource;
+import com.valmere.escrow.store.log.LogReader;
+import com.valmere.escrow.store.log.ModeCodec;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.wire.Outcome;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the accepted operations of the event log to the archive uploader, without the codes of gift cards. */
+final class LogHistory implements HistorySource {
+    private final StoreStateMachine stateMachine;
+
+    /** Reaches at least as far as any position that {@link #getLastPosition} has returned. */
+    private volatile @Nullable LogReader reader;
+
+    LogHistory(StoreStateMachine stateMachine) {
+        this.stateMachine = stateMachine;
+    }
+
+    @Override
+    public long getLastPosition() {
+        LogReader current = stateMachine.getState().getLog().createReader();
+        reader = current;
+        return current.getEndPosition();
+    }
+
+    @Override
+    public void readOperations(long afterPosition, long lastPosition, Consumer<RecordedOperation> consumer)
+            throws IOException {
+        LogReader current = reader;
+        if (current == null) {
+            throw new IllegalStateException("getLastPosition must be called before readOperations");
+        }
+        current.scanRecords(afterPosition, lastPosition, record -> {
+            Outcome outcome = record.getOutcome();
+            if (record.hasOutcome() && !outcome.hasRefusal()) {
+                consumer.accept(new RecordedOperation(
+                        record.getPosition(),
+                        outcome.getRecordedAtMs(),
+                        ModeCodec.decodeMode(outcome.getMode()),
+                        RequestCodec.decodeRequest(outcome.getRequest()),
+                        outcome.hasVoidedSale() ? RequestCodec.decodeSale(outcome.getVoidedSale()) : null));
+            }
+            return true;
+        });
+    }
+}

@@ -1,0 +1,167 @@
+package com.valmere.escrow.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.BalanceRequest;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Node;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.store.api.Leader;
+import com.valmere.escrow.store.api.StoreApi;
+import com.valmere.escrow.store.api.StoreMetrics;
+import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.history.HistoryUploader;
+import com.valmere.escrow.store.link.Gateways;
+import com.valmere.escrow.store.link.Leases;
+import com.valmere.escrow.store.link.LinkResources;
+import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.state.StoreStateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One of a store's three nodes: a replica of its state, the till API and, while it leads, the link to the hubs. */
+public final class StoreNode implements Node {
+    private final NodeContext context;
+    private final StoreStateMachine stateMachine;
+    private final Replica<Result> replica;
+    private final LinkResources linkResources;
+    private final HistoryUploader uploader;
+    private final StoreMetrics metrics;
+    private final StoreApi api;
+    private @Nullable Leader leader;
+
+    private StoreNode(NodeContext context, Replica.Factory replicaFactory, int homeHub, StoreSettings settings) {
+        this.context = context;
+        this.stateMachine =
+                new StoreStateMachine(context.id().group(), context.shardCount(), openLogFiles(context, settings));
+        this.replica = replicaFactory.startReplica(stateMachine);
+        this.linkResources = new LinkResources(
+                settings.reports(),
+                new Gateways(context, homeHub),
+                new Leases(context.loop(), context.shardCount()),
+                new AllowanceDirectory(context),
+                new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()));
+        this.uploader = new HistoryUploader(
+                context, new LogHistory(stateMachine), linkResources.gateways()::getGateway, this::handleArchived);
+        this.metrics = new StoreMetrics(context.metrics());
+        this.api = new StoreApi(context, replica, linkResources.leases());
+    }
+
+    /** Restores the node from its disk and joins its group. Call it on the node's event loop. */
+    public static StoreNode start(NodeContext context, Replica.Factory replicaFactory, int homeHub) {
+        return start(context, replicaFactory, homeHub, StoreSettings.DEFAULT);
+    }
+
+    public static StoreNode start(
+            NodeContext context, Replica.Factory replicaFactory, int homeHub, StoreSettings settings) {
+        StoreNode node = new StoreNode(context, replicaFactory, homeHub, settings);
+        Gateways gateways = node.linkResources.gateways();
+        context.network().subscribe(Channel.SESSION, node::handleHubMessage);
+        context.network().addDisconnectListener(gateways::handleDisconnect);
+        node.linkResources.directory().start(node.replica, gateways::getGateway);
+        node.registerGauges();
+        node.replica.addLeadershipListener(node::handleLeadershipChange);
+        node.handleLeadershipChange();
+        return node;
+    }
+
+    /** Returns this replica's state, which may lag the leader's. Confined to the event loop. */
+    public StoreState getState() {
+        return stateMachine.getState();
+    }
+
+    @Override
+    public void registerRoutes(Routes routes) {
+        api.registerRoutes(routes);
+    }
+
+    @Override
+    public boolean isReady() {
+        return replica.isReady();
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareShutdown() {
+        return replica.transferLeadership();
+    }
+
+    private LogFiles openLogFiles(NodeContext context, StoreSettings settings) {
+        try {
+            return new LogFiles(
+                    context.disk().openDirectory(Replica.STATE_DIRECTORY),
+                    settings.log(),
+                    corruption -> context.loop().execute(() -> replica.reportCorruption(corruption)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void handleLeadershipChange() {
+        Leader previous = leader;
+        if (replica.isLeader() && previous == null) {
+            leader = new Leader(context, replica, getState(), linkResources, metrics, api::sendLeaseNotices);
+            uploader.start();
+        } else if (!replica.isLeader() && previous != null) {
+            leader = null;
+            uploader.stop();
+            previous.stop();
+        }
+        api.handleLeadershipChange(leader);
+    }
+
+    private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
+        if (leader != null) {
+            leader.getLink().handleMessage(gateway, HubMessage.parseFrom(payload));
+        }
+    }
+
+    private void handleArchived(long position) {
+        if (leader != null) {
+            leader.getLink().handleArchived(position);
+        }
+    }
+
+    private void registerGauges() {
+        for (Mode mode : Mode.values()) {
+            registerGauge(
+                    "mode",
+                    "1 for the store's current mode.",
+                    state -> state.getMode() == mode ? 1 : 0,
+                    "mode",
+                    mode.getApiName());
+        }
+        registerGauge(
+                "position",
+                "The position of the last event.",
+                state -> state.getLog().getPosition());
+        registerGauge(
+                "queued_charges",
+                "Supplier charges that wait for the end of recovery.",
+                state -> state.getCharges().getChargeCount());
+        registerGauge(
+                "unmerged_events",
+                "Events that some shard has not merged; 0 on a follower.",
+                _ -> leader == null ? 0 : leader.getLink().getUnmergedEventCount());
+    }
+
+    private void registerGauge(String name, String help, ToDoubleFunction<StoreState> value, String... labels) {
+        context.metrics()
+                .registerGauge(
+                        "escrow_store_" + name,
+                        help,
+                        () -> stateMachine.hasState() ? value.applyAsDouble(getState()) : Double.NaN,
+                        labels);
+    }
+}

@@ -1,0 +1,243 @@
+package com.valmere.escrow.store.api;
+
+import com.google.protobuf.UnsafeByteOperations;
+import com.valmere.escrow.protocol.json.InvalidRequestException;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.OverloadedException;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.store.api.Endpoint.Call;
+import com.valmere.escrow.store.link.Leases;
+import com.valmere.escrow.store.wire.ForwardedCall;
+import com.valmere.escrow.store.wire.PeerRequest;
+import com.valmere.escrow.store.wire.PeerResponse;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each call to the leader, on this node or another, and repeats it through an election. Repeating is safe because
+ * every write has an identity. Confined to the event loop.
+ */
+final class Dispatcher {
+    private static final int MAX_OPEN_CALL_COUNT = 8_192;
+    private static final long MAX_OPEN_BODY_SIZE_BYTES = 8 << 20;
+
+    /** Long enough for several elections. No attempt starts later than this. */
+    private static final long RETRY_PERIOD_MS = 2_500;
+
+    private static final long RETRY_DELAY_MS = 20;
+
+    /** Longer than anything for which a leader waits. */
+    private static final long FORWARD_TIMEOUT_MS = 7_000;
+
+    private static final long NOTICE_TIMEOUT_MS = 1_000;
+
+    private static final class OpenCall {
+        final Call call;
+        final long deadlineMs;
+        final CompletableFuture<HttpResponse> response = new CompletableFuture<>();
+        int attemptCount;
+
+        OpenCall(Call call, long deadlineMs) {
+            this.call = call;
+            this.deadlineMs = deadlineMs;
+        }
+    }
+
+    private final NodeContext context;
+    private final Replica<?> replica;
+    private final Leases leases;
+    private final Map<String, Endpoint> endpointByPath = new HashMap<>();
+    private final Rpc<PeerRequest, PeerResponse> rpc;
+    private final LongConsumer overloadCounter;
+
+    /** The open calls that wait for another node, or for a retry. */
+    private final Set<OpenCall> remoteCalls = new LinkedHashSet<>();
+
+    private @Nullable Leader leader;
+    private int openCallCount;
+    private long openBodySizeBytes;
+
+    Dispatcher(NodeContext context, Replica<?> replica, Leases leases, List<Endpoint> endpoints) {
+        this.context = context;
+        this.replica = replica;
+        this.leases = leases;
+        endpoints.forEach(endpoint -> endpointByPath.put(endpoint.pathTemplate(), endpoint));
+        this.overloadCounter = context.metrics()
+                .createCounter("escrow_store_overloaded_requests_total", "Requests answered with 429.");
+        this.rpc = new Rpc<>(context, Channel.FORWARD, PeerRequest.parser(), PeerResponse.parser());
+        rpc.serve(this::servePeer);
+    }
+
+    CompletableFuture<HttpResponse> dispatchCall(Call call) {
+        return openCall(call, RETRY_PERIOD_MS);
+    }
+
+    void handleLeadershipChange(@Nullable Leader newLeader) {
+        leader = newLeader;
+        if (newLeader != null || findRemoteLeader() != null) {
+            List.copyOf(remoteCalls).forEach(this::startAttempt);
+        }
+    }
+
+    void sendLeaseNotices() {
+        PeerRequest notice =
+                PeerRequest.newBuilder().setLeaseNotice(leases.createNotice()).build();
+        for (NodeId member : context.id().getGroupMembers()) {
+            if (!member.equals(context.id())) {
+                rpc.call(member, notice, NOTICE_TIMEOUT_MS);
+            }
+        }
+    }
+
+    private CompletableFuture<HttpResponse> openCall(Call call, long retryPeriodMs) {
+        if (openCallCount >= MAX_OPEN_CALL_COUNT || openBodySizeBytes >= MAX_OPEN_BODY_SIZE_BYTES) {
+            overloadCounter.accept(1);
+            return CompletableFuture.completedFuture(Responses.describeOverload("too many requests are in progress"));
+        }
+        openCallCount++;
+        openBodySizeBytes += call.body().length;
+        OpenCall open = new OpenCall(call, context.loop().getMonotonicTimeMs() + retryPeriodMs);
+        startAttempt(open);
+        return open.response;
+    }
+
+    private void startAttempt(OpenCall open) {
+        int attemptNumber = ++open.attemptCount;
+        CompletableFuture<HttpResponse> attempt;
+        if (leader == null) {
+            remoteCalls.add(open);
+            attempt = forwardCall(open.call);
+        } else {
+            remoteCalls.remove(open);
+            attempt = serveCall(leader, open.call);
+        }
+        attempt.whenComplete((response, failure) -> {
+            if (failure == null) {
+                closeCall(open, response, null);
+            } else if (attemptNumber == open.attemptCount) {
+                handleFailure(open, failure instanceof CompletionException ? failure.getCause() : failure);
+            }
+        });
+    }
+
+    private void handleFailure(OpenCall open, @Nullable Throwable failure) {
+        if (failure instanceof OverloadedException) {
+            overloadCounter.accept(1);
+        }
+        switch (failure) {
+            case OverloadedException _ ->
+                closeCall(open, Responses.describeOverload("the store's log is behind"), null);
+            case Problem problem -> closeCall(open, problem.toResponse(), null);
+            case InvalidRequestException invalid -> closeCall(open, Responses.describeInvalidRequest(invalid), null);
+            case UnavailableException _
+            when context.loop().getMonotonicTimeMs() < open.deadlineMs -> scheduleRetry(open);
+            case null, default -> closeCall(open, null, failure);
+        }
+    }
+
+    private void scheduleRetry(OpenCall open) {
+        if (open.response.isDone()) {
+            return;
+        }
+        int attemptNumber = open.attemptCount;
+        remoteCalls.add(open);
+        context.loop().schedule(RETRY_DELAY_MS, () -> {
+            if (attemptNumber == open.attemptCount && !open.response.isDone()) {
+                startAttempt(open);
+            }
+        });
+    }
+
+    private void closeCall(OpenCall open, @Nullable HttpResponse response, @Nullable Throwable failure) {
+        if (open.response.isDone()) {
+            return;
+        }
+        openCallCount--;
+        openBodySizeBytes -= open.call.body().length;
+        if (!remoteCalls.isEmpty()) {
+            remoteCalls.remove(open);
+        }
+        if (response == null) {
+            open.response.completeExceptionally(failure);
+        } else {
+            open.response.complete(response);
+        }
+    }
+
+    private static CompletableFuture<HttpResponse> serveCall(Leader leader, Call call) {
+        try {
+            return call.endpoint().handler().serveCall(leader, call);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<HttpResponse> forwardCall(Call call) {
+        NodeId remoteLeader = findRemoteLeader();
+        if (remoteLeader == null) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("store " + context.id().group() + " has no leader"));
+        }
+        ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
+                .setPathTemplate(call.endpoint().pathTemplate())
+                .addAllPathParameters(call.parameters())
+                .setBody(UnsafeByteOperations.unsafeWrap(call.body()));
+        return rpc.call(
+                        remoteLeader,
+                        PeerRequest.newBuilder().setCall(forwarded).build(),
+                        FORWARD_TIMEOUT_MS)
+                .thenApply(response -> new HttpResponse(
+                        response.getStatus(),
+                        response.getContentType(),
+                        response.getBody().toByteArray(),
+                        response.getHeadersMap()));
+    }
+
+    private @Nullable NodeId findRemoteLeader() {
+        NodeId knownLeader = replica.getLeader();
+        return context.id().equals(knownLeader) ? null : knownLeader;
+    }
+
+    private CompletableFuture<PeerResponse> servePeer(NodeId sender, PeerRequest request) {
+        if (request.hasLeaseNotice()) {
+            if (sender.equals(findRemoteLeader())) {
+                leases.applyNotice(request.getLeaseNotice());
+            }
+            return CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
+        }
+        ForwardedCall forwarded = request.getCall();
+        Endpoint endpoint = endpointByPath.get(forwarded.getPathTemplate());
+        if (leader == null || endpoint == null) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException(context.id() + " does not serve " + forwarded.getPathTemplate()));
+        }
+        // The follower does the retrying.
+        return openCall(
+                        new Call(
+                                endpoint,
+                                forwarded.getPathParametersList(),
+                                forwarded.getBody().toByteArray(),
+                                sender),
+                        0)
+                .thenApply(response -> PeerResponse.newBuilder()
+                        .setStatus(response.status())
+                        .setContentType(response.contentType())
+                        .setBody(UnsafeByteOperations.unsafeWrap(response.body()))
+                        .putAllHeaders(new TreeMap<>(response.headers()))
+                        .build());
+    }
+}

@@ -1,0 +1,57 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.link.Committer;
+import com.valmere.escrow.store.link.HubLink;
+import com.valmere.escrow.store.link.LinkResources;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.StoreState;
+
+/** The soft state of one term of leadership. It is dropped whole when the term ends, and nothing is lost with it. */
+public final class Leader {
+    private final Committer committer;
+    private final WaitingIntents waitingIntents;
+    private final HubLink link;
+    private final WaitingSales waitingSales;
+    private final TillWrites writes;
+    private final TillReads reads;
+
+    /** @param leaseListener runs when the followers should learn the leases */
+    public Leader(
+            NodeContext context,
+            Replica<Result> replica,
+            StoreState state,
+            LinkResources resources,
+            StoreMetrics metrics,
+            Runnable leaseListener) {
+        this.committer = new Committer(context.loop(), replica, state);
+        this.waitingIntents = new WaitingIntents(context);
+        this.link = new HubLink(context, state, committer, resources, waitingIntents::handleDecision, leaseListener);
+        AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.directory());
+        this.waitingSales = new WaitingSales(context.loop(), submitter, link.getBorrows());
+        Responses responses = new Responses(context.id().group(), state.getCatalog());
+        this.writes = new TillWrites(context, state, link, submitter, waitingSales, waitingIntents, responses, metrics);
+        this.reads = new TillReads(context.id(), state, committer, link, resources.directory(), responses);
+    }
+
+    public HubLink getLink() {
+        return link;
+    }
+
+    /** Ends the term. The requests that wait fail, so that their dispatchers take them to the next leader. */
+    public void stop() {
+        committer.stop();
+        link.stop();
+        waitingSales.failAll();
+        waitingIntents.failAll();
+    }
+
+    TillWrites getWrites() {
+        return writes;
+    }
+
+    TillReads getReads() {
+        return reads;
+    }
+}

@@ -1,0 +1,167 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.OperationRule;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.json.InvalidRequestException;
+import com.valmere.escrow.protocol.json.OperationWriter;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.store.log.EventLog;
+import com.valmere.escrow.store.log.ModeCodec;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.Catalog;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.Refusal;
+import com.valmere.escrow.store.wire.Shortage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Renders responses. The body of an outcome depends on its log record alone, so a replay has the same bytes. */
+record Responses(int store, Catalog catalog) {
+    private record ShortLine(String sku, long requested, long available) {}
+
+    private record RuleView(String operation, String appliesTo, String rule, String reason) {}
+
+    static HttpResponse listRules() {
+        List<RuleView> rules = Arrays.stream(OperationRule.values())
+                .map(row -> new RuleView(
+                        row.getType().getApiName(),
+                        row.getScope(),
+                        row.getRule().getApiName(),
+                        row.getReason()))
+                .toList();
+        return HttpResponse.ofJson(200, Map.of("rules", rules));
+    }
+
+    static HttpResponse describeInvalidRequest(InvalidRequestException invalid) {
+        return new Problem(invalid.getStatus(), invalid.getCode(), String.valueOf(invalid.getMessage()))
+                .addMember("field", invalid.getField())
+                .toResponse();
+    }
+
+    static HttpResponse describeOverload(String detail) {
+        return new Problem(429, "overloaded", detail + "; send the request again")
+                .toResponse()
+                .withHeader("Retry-After", "1");
+    }
+
+    static HttpResponse describeRejection(Result.Rejected rejection) {
+        return switch (rejection) {
+            case IDEMPOTENCY_CONFLICT ->
+                new Problem(422, "idempotency_conflict", "this till and sequence were used with a different body")
+                        .toResponse();
+            case IDENTITY_EXPIRED ->
+                new Problem(
+                                410,
+                                "identity_expired",
+                                "the outcome of this till and sequence has expired; the hub has its record")
+                        .toResponse();
+            case TOO_MANY_TILLS ->
+                new Problem(
+                                413,
+                                "too_many_tills",
+                                "till is new, and the store has its limit of " + EventLog.MAX_TILL_COUNT + " tills")
+                        .addMember("field", "till")
+                        .toResponse();
+            case QUEUE_FULL -> describeOverload("too many requests of this kind are waiting for the hub");
+        };
+    }
+
+    HttpResponse describeOutcome(LogRecord record) {
+        return record.getOutcome().hasRefusal() ? describeRefusal(record.getOutcome()) : describeReceipt(record);
+    }
+
+    private HttpResponse describeReceipt(LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        EncodedRequest request = outcome.getRequest();
+        OperationType type = RequestCodec.getType(request);
+        byte[] body = OperationWriter.encodeObject(json -> {
+            OperationWriter.writeSuccessFields(
+                    json,
+                    store,
+                    RequestCodec.getIdentity(request),
+                    type,
+                    record.getPosition(),
+                    outcome.getRecordedAtMs(),
+                    ModeCodec.decodeMode(outcome.getMode()));
+            if (request.hasReference()) {
+                json.writeStringProperty("reference", request.getReference());
+            }
+            if (request.hasBusinessDate()) {
+                json.writeStringProperty("business_date", request.getBusinessDate());
+            }
+            if (type == OperationType.ACCOUNT_SIGNUP) {
+                json.writeStringProperty("account", Keys.formatAccount(request.getAccountKey()));
+            } else if (type == OperationType.GIFT_CARD_ISSUE) {
+                json.writeStringProperty("code", outcome.getGiftCardCode());
+                json.writeNumberProperty("amount", request.getGiftCard().getAmount());
+            }
+        });
+        return new HttpResponse(type.getSuccessStatus(), HttpResponse.JSON, body, Map.of());
+    }
+
+    private HttpResponse describeRefusal(Outcome outcome) {
+        Refusal refusal = outcome.getRefusal();
+        EncodedRequest request = outcome.getRequest();
+        String code = refusal.getCode().name().substring("CODE_".length()).toLowerCase(Locale.ROOT);
+        Problem problem = new Problem(409, code, getDetail(refusal.getCode()))
+                .addMember("store", store)
+                .addMember("till", request.getTill())
+                .addMember("sequence", request.getSequence())
+                .addMember("mode", ModeCodec.decodeMode(outcome.getMode()).getApiName());
+        if (request.hasReference()) {
+            problem.addMember("reference", request.getReference());
+        }
+        if (request.hasBusinessDate()) {
+            problem.addMember("business_date", request.getBusinessDate());
+        }
+        if (refusal.getSkusCount() > 0) {
+            problem.addMember("skus", List.copyOf(refusal.getSkusList()));
+        }
+        if (refusal.getShortagesCount() > 0) {
+            addShortages(problem, refusal.getShortagesList());
+        }
+        return problem.toResponse();
+    }
+
+    private void addShortages(Problem problem, List<Shortage> shortages) {
+        Shortage first = shortages.getFirst();
+        if (!Keys.isItem(first.getKey())) {
+            problem.addMember("requested", first.getRequested()).addMember("available", first.getAvailable());
+            return;
+        }
+        problem.addMember(
+                "short_lines",
+                shortages.stream()
+                        .filter(shortage -> Keys.isItem(shortage.getKey()))
+                        .map(shortage -> new ShortLine(
+                                catalog.getSku(shortage.getKey()), shortage.getRequested(), shortage.getAvailable()))
+                        .toList());
+    }
+
+    private static String getDetail(Refusal.Code code) {
+        return switch (code) {
+            case CODE_INSUFFICIENT_STOCK -> "the store cannot obtain the quantities in short_lines";
+            case CODE_INSUFFICIENT_POINTS -> "the store cannot obtain redeem_points from the account";
+            case CODE_INSUFFICIENT_FUNDS -> "the store cannot obtain gift_card.amount from the card";
+            case CODE_BLOCKED_WHILE_PARTITIONED -> "this operation needs the hub, and the store was cut off";
+            case CODE_ALREADY_EXISTS -> "the account or gift card exists already";
+            case CODE_UNKNOWN_ITEM -> "the store's catalog does not have the items in skus";
+            case CODE_ITEM_BLOCKED -> "the items in skus are blocked from sale";
+            case CODE_VOIDED -> "this till and sequence were voided before the request arrived";
+            case CODE_ALREADY_VOIDED -> "the original was voided already";
+            case CODE_EXCEEDS_ORIGINAL -> "with earlier voids and returns, this would undo more than the original did";
+            case CODE_NOT_A_SALE -> "the original is not a sale";
+            case CODE_ORIGINAL_EXPIRED -> "the outcome of the original has expired; book a return instead";
+            case CODE_STORE_RETIRED -> "the store has been retired";
+            case CODE_CREDIT_LIMIT_EXCEEDED -> "the store has reached its limit for credits of 2^32 or more";
+            case UNRECOGNIZED -> "the operation was refused";
+        };
+    }
+}

@@ -1,0 +1,90 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.store.link.Leases;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints of the store API. Any node takes a request, and the leader serves it. */
+public final class StoreApi {
+    private final NodeContext context;
+    private final List<Endpoint> endpoints = createEndpoints();
+    private final Dispatcher dispatcher;
+
+    public StoreApi(NodeContext context, Replica<?> replica, Leases leases) {
+        this.context = context;
+        this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
+    }
+
+    public void registerRoutes(Routes routes) {
+        routes.add(
+                "GET", "/v1/rules", Routes.Access.TILL, _ -> CompletableFuture.completedFuture(Responses.listRules()));
+        for (Endpoint endpoint : endpoints) {
+            routes.add(endpoint.method(), endpoint.pathTemplate(), Routes.Access.TILL, request -> {
+                List<String> names = endpoint.parameterNames();
+                List<String> parameters = names.isEmpty()
+                        ? names
+                        : names.stream().map(request::getPathParameter).toList();
+                return dispatcher.dispatchCall(
+                        new Endpoint.Call(endpoint, parameters, request.getBody(), context.id()));
+            });
+        }
+    }
+
+    /** Called on each change of leadership, with this node's new term if it leads. */
+    public void handleLeadershipChange(@Nullable Leader leader) {
+        dispatcher.handleLeadershipChange(leader);
+    }
+
+    public void sendLeaseNotices() {
+        dispatcher.sendLeaseNotices();
+    }
+
+    private static List<Endpoint> createEndpoints() {
+        List<Endpoint> endpoints = new ArrayList<>();
+        for (OperationType type : OperationType.values()) {
+            endpoints.add(createPost(
+                    type.getPath(), (leader, call) -> leader.getWrites().serveWrite(type, call.body())));
+        }
+        endpoints.add(
+                createPost("/v1/prefetch", (leader, call) -> leader.getWrites().servePrefetch(call.body())));
+        endpoints.add(createPost(
+                "/v1/gift-cards/lookup", (leader, call) -> leader.getReads().lookUpGiftCard(call.body())));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/operations/{till}/{sequence}",
+                List.of("till", "sequence"),
+                (leader, call) -> leader.getReads()
+                        .getOutcome(call.parameters().get(0), call.parameters().get(1))));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/tills/{till}",
+                List.of("till"),
+                (leader, call) -> leader.getReads().getTill(call.parameters().getFirst())));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/items/{sku}",
+                List.of("sku"),
+                (leader, call) -> leader.getReads().getItem(call.parameters().getFirst())));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/accounts/{account}",
+                List.of("account"),
+                (leader, call) -> leader.getReads().getAccount(call.parameters().getFirst())));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/status",
+                List.of(),
+                (leader, call) -> leader.getReads().getStatus(call.origin())));
+        return endpoints;
+    }
+
+    private static Endpoint createPost(String path, Endpoint.Handler handler) {
+        return new Endpoint("POST", path, List.of(), handler);
+    }
+}

@@ -1,0 +1,48 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.wire.Outcome;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
+
+/** Counts the outcomes that this node has answered as the leader. */
+public final class StoreMetrics {
+    private final Map<OperationType, LongConsumer> acceptedCounters = new EnumMap<>(OperationType.class);
+    private final Map<OperationType, LongConsumer> refusedCounters = new EnumMap<>(OperationType.class);
+    private final LongConsumer replayCounter;
+    private final DoubleConsumer borrowWaitHistogram;
+
+    public StoreMetrics(Metrics metrics) {
+        for (OperationType type : OperationType.values()) {
+            acceptedCounters.put(type, createOutcomeCounter(metrics, type, "accepted"));
+            refusedCounters.put(type, createOutcomeCounter(metrics, type, "refused"));
+        }
+        this.replayCounter =
+                metrics.createCounter("escrow_store_replays_total", "Repeated requests that got their first outcome.");
+        this.borrowWaitHistogram = metrics.createDurationHistogram(
+                "escrow_store_borrow_wait_seconds", "The wait of each write that needed a borrow.");
+    }
+
+    void countOutcome(Result.Recorded recorded) {
+        Outcome outcome = recorded.record().getOutcome();
+        Map<OperationType, LongConsumer> counters = outcome.hasRefusal() ? refusedCounters : acceptedCounters;
+        LongConsumer counter =
+                recorded.isReplayed() ? replayCounter : counters.get(RequestCodec.getType(outcome.getRequest()));
+        Objects.requireNonNull(counter).accept(1);
+    }
+
+    void recordBorrowWait(long waitMs) {
+        borrowWaitHistogram.accept(waitMs / 1e3);
+    }
+
+    private static LongConsumer createOutcomeCounter(Metrics metrics, OperationType type, String result) {
+        return metrics.createCounter(
+                "escrow_store_operations_total", "Recorded outcomes.", "type", type.getApiName(), "result", result);
+    }
+}

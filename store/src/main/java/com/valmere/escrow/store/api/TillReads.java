@@ -1,0 +1,170 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.json.OperationParser;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.link.Committer;
+import com.valmere.escrow.store.link.HubLink;
+import com.valmere.escrow.store.state.Catalog;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.LogRecord;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a till's reads on the leader. Each passes a read barrier first, so it is linearizable. */
+final class TillReads {
+    private record TillView(String till, @Nullable Long lastSequence) {}
+
+    private record ItemView(String sku, long slice, String mode) {}
+
+    private record StatusView(int store, String node, boolean isLeader, String mode, long position) {}
+
+    private final NodeId id;
+    private final StoreState state;
+    private final Committer committer;
+    private final HubLink link;
+    private final AllowanceDirectory directory;
+    private final Responses responses;
+
+    TillReads(
+            NodeId id,
+            StoreState state,
+            Committer committer,
+            HubLink link,
+            AllowanceDirectory directory,
+            Responses responses) {
+        this.id = id;
+        this.state = state;
+        this.committer = committer;
+        this.link = link;
+        this.directory = directory;
+        this.responses = responses;
+    }
+
+    CompletableFuture<HttpResponse> getOutcome(String till, String sequence) {
+        Identity identity = new Identity(till, parseSequence(sequence));
+        return committer.readState(() -> {
+            LogRecord record = state.getLog().findOutcome(identity);
+            if (record != null) {
+                return new HttpResponse(
+                        200,
+                        HttpResponse.JSON,
+                        responses.describeOutcome(record).body(),
+                        Map.of());
+            }
+            if (state.getIntents().findIntent(identity) != null) {
+                throw WaitingIntents.createUndecidedProblem();
+            }
+            if (state.getLog().isExpired(identity)) {
+                return Responses.describeRejection(Result.Rejected.IDENTITY_EXPIRED);
+            }
+            throw new Problem(404, "not_found", "till " + till + " has no outcome with sequence " + sequence);
+        });
+    }
+
+    CompletableFuture<HttpResponse> getTill(String till) {
+        return readView(() -> {
+            long lastSequence = state.getLog().getLastSequence(till);
+            return new TillView(till, lastSequence < 0 ? null : lastSequence);
+        });
+    }
+
+    CompletableFuture<HttpResponse> getItem(String sku) {
+        return readView(() -> {
+            long key = state.getCatalog().findKey(sku);
+            if (key == Catalog.UNKNOWN_ITEM) {
+                throw new Problem(404, "unknown_item", "the store has no item with sku " + sku);
+            }
+            return new ItemView(
+                    state.getCatalog().getSku(key),
+                    state.getSlices().getSlice(key),
+                    link.getMode().getApiName());
+        });
+    }
+
+    CompletableFuture<HttpResponse> getStatus(NodeId origin) {
+        return readView(() -> new StatusView(
+                id.group(),
+                origin.toString(),
+                origin.equals(id),
+                link.getMode().getApiName(),
+                state.getLog().getPosition()));
+    }
+
+    CompletableFuture<HttpResponse> getAccount(String account) {
+        if (!Keys.isValidAccount(account)) {
+            throw Problem.ofInvalidField("account", "must be 1 to " + Keys.MAX_ACCOUNT_LENGTH + " digits");
+        }
+        return readBalance(Keys.ofAccount(account));
+    }
+
+    CompletableFuture<HttpResponse> lookUpGiftCard(byte[] body) {
+        return readBalance(new OperationParser(state.getCatalog()::findKey).parseGiftCardLookup(body));
+    }
+
+    private CompletableFuture<HttpResponse> readView(Supplier<Object> view) {
+        return committer.readState(() -> HttpResponse.ofJson(200, view.get()));
+    }
+
+    private CompletableFuture<HttpResponse> readBalance(long key) {
+        return committer
+                .readState(link::getMode)
+                .thenCompose(mode -> mode == Mode.PARTITIONED
+                        ? CompletableFuture.completedFuture(describeBalance(key, null))
+                        : link.getBalances().readBalance(key).handle((balance, _) -> describeBalance(key, balance)));
+    }
+
+    private HttpResponse describeBalance(long key, @Nullable BalanceResponse balance) {
+        if (committer.isStopped()) {
+            throw Committer.createStoppedException();
+        }
+        Mode mode = link.getMode();
+        boolean isAccount = Keys.isAccount(key);
+        Map<String, @Nullable Object> view = new LinkedHashMap<>();
+        if (isAccount) {
+            view.put("account", Keys.formatAccount(key));
+        }
+        if (mode == Mode.PARTITIONED) {
+            view.put("balance", null);
+        } else if (balance == null) {
+            throw new Problem(503, "hub_unavailable", "the hub did not answer; send the request again");
+        } else if (!balance.getExists()) {
+            throw new Problem(404, "not_found", isAccount ? "there is no such account" : "no gift card has this code");
+        } else {
+            view.put("balance", Math.max(0, balance.getBalance()));
+            view.put("debt", Math.max(0, -balance.getBalance()));
+        }
+        view.put(
+                "slice",
+                isAccount ? getPartitionedPoints(key) : state.getSlices().getSlice(key));
+        view.put("mode", mode.getApiName());
+        return HttpResponse.ofJson(200, view);
+    }
+
+    private long getPartitionedPoints(long accountKey) {
+        long allowance = directory.getAllowance(accountKey);
+        return state.getPartitionedPoints(accountKey, allowance, directory.getLedgerIndex(state.getShard(accountKey)));
+    }
+
+    private static long parseSequence(String text) {
+        try {
+            long sequence = Long.parseLong(text);
+            if (sequence >= 0) {
+                return sequence;
+            }
+        } catch (NumberFormatException _) {
+            // Reported below.
+        }
+        throw Problem.ofInvalidField("sequence", "must be a non-negative 64-bit integer");
+    }
+}

@@ -1,0 +1,154 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.json.OperationParser;
+import com.valmere.escrow.protocol.json.ParsedRequest;
+import com.valmere.escrow.protocol.json.Prefetch;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.store.link.HubLink;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.LogRecord;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves a till's writes on the leader. One that its slices cover takes a single Raft commit. */
+final class TillWrites {
+    private static final long CATALOG_POLL_INTERVAL_MS = 25;
+
+    private final NodeContext context;
+    private final StoreState state;
+    private final HubLink link;
+    private final AttemptSubmitter submitter;
+    private final WaitingSales waitingSales;
+    private final WaitingIntents waitingIntents;
+    private final Responses responses;
+    private final StoreMetrics metrics;
+    private final OperationParser parser;
+
+    TillWrites(
+            NodeContext context,
+            StoreState state,
+            HubLink link,
+            AttemptSubmitter submitter,
+            WaitingSales waitingSales,
+            WaitingIntents waitingIntents,
+            Responses responses,
+            StoreMetrics metrics) {
+        this.context = context;
+        this.state = state;
+        this.link = link;
+        this.submitter = submitter;
+        this.waitingSales = waitingSales;
+        this.waitingIntents = waitingIntents;
+        this.responses = responses;
+        this.metrics = metrics;
+        this.parser = new OperationParser(state.getCatalog()::findKey);
+    }
+
+    CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body) {
+        return serveWrite(
+                type,
+                body,
+                context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs());
+    }
+
+    CompletableFuture<HttpResponse> servePrefetch(byte[] body) {
+        Prefetch prefetch = parser.parsePrefetch(body);
+        Long2LongLinkedOpenHashMap quantities = new Long2LongLinkedOpenHashMap();
+        for (Line line : prefetch.lines()) {
+            quantities.addTo(line.itemKey(), line.quantity());
+        }
+        if (prefetch.accountKey() != Operation.NO_ACCOUNT) {
+            quantities.put(prefetch.accountKey(), Limits.MAX_QUANTITY);
+        }
+        quantities
+                .long2LongEntrySet()
+                .fastForEach(entry -> link.getBorrows().prefetchKey(entry.getLongKey(), entry.getLongValue()));
+        return CompletableFuture.completedFuture(
+                HttpResponse.ofJson(202, Map.of("mode", link.getMode().getApiName())));
+    }
+
+    private CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, long deadlineMs) {
+        String code = type == OperationType.GIFT_CARD_ISSUE ? GiftCardCodes.generateCode(context.random()) : null;
+        ParsedRequest parsed = parser.parseRequest(type, body, code);
+        Attempt.Builder attempt = Attempt.newBuilder()
+                .setRequest(RequestCodec.encodeRequest(parsed.request()))
+                .setFingerprint(parsed.fingerprint());
+        if (code != null) {
+            attempt.setGiftCardCode(code);
+        }
+        if (!parsed.unknownSkus().isEmpty()) {
+            if (mayLearnSkus(parsed) && context.loop().getMonotonicTimeMs() < deadlineMs) {
+                CompletableFuture<Void> delay = new CompletableFuture<>();
+                context.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> delay.complete(null));
+                return delay.thenCompose(_ -> serveWrite(type, body, deadlineMs));
+            }
+            attempt.addAllUnknownSkus(parsed.unknownSkus());
+        }
+        return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
+    }
+
+    /** A refusal is final, so it waits for the items that were created during a cut. */
+    private boolean mayLearnSkus(ParsedRequest parsed) {
+        return parsed.unknownSkus().stream()
+                .allMatch(sku -> link.isCatchingUp(Skus.getShard(sku, context.shardCount())));
+    }
+
+    private CompletableFuture<HttpResponse> handleResult(Attempt.Builder attempt, Result result, long deadlineMs) {
+        return switch (result) {
+            case Result.Recorded recorded -> CompletableFuture.completedFuture(answerRecorded(recorded));
+            case Result.Rejected rejected -> CompletableFuture.completedFuture(Responses.describeRejection(rejected));
+            case Result.NeedsBorrow shortage -> awaitBorrow(attempt, shortage, deadlineMs);
+            case Result.Undecided undecided -> {
+                link.requestReport(undecided.shard());
+                yield waitingIntents
+                        .awaitDecision(RequestCodec.getIdentity(attempt.getRequest()))
+                        .thenApply(record -> answerRecorded(new Result.Recorded(record, undecided.isReplayed())));
+            }
+            case Result.Applied _ -> throw new IllegalStateException("an attempt returned " + result);
+        };
+    }
+
+    private CompletableFuture<HttpResponse> awaitBorrow(
+            Attempt.Builder attempt, Result.NeedsBorrow shortage, long deadlineMs) {
+        long startTimeMs = context.loop().getMonotonicTimeMs();
+        return waitingSales
+                .awaitBorrow(attempt, shortage, deadlineMs)
+                .thenCompose(result -> handleResult(attempt, result, deadlineMs))
+                .thenApply(response -> {
+                    long waitMs = context.loop().getMonotonicTimeMs() - startTimeMs;
+                    metrics.recordBorrowWait(waitMs);
+                    return response.withHeader("Borrow-Wait-Ms", Long.toString(waitMs));
+                });
+    }
+
+    private HttpResponse answerRecorded(Result.Recorded recorded) {
+        metrics.countOutcome(recorded);
+        if (!recorded.isReplayed() && !recorded.record().getOutcome().hasRefusal()) {
+            reportUrgentEffects(recorded.record());
+        }
+        HttpResponse response = responses.describeOutcome(recorded.record());
+        return recorded.isReplayed() ? response.withHeader("Idempotent-Replayed", "true") : response;
+    }
+
+    /** Other stores may be waiting for credited stock, and a supplier for its charge. */
+    private void reportUrgentEffects(LogRecord record) {
+        switch (RequestCodec.getType(record.getOutcome().getRequest())) {
+            case VOID, RETURN, DELIVERY ->
+                state.getEffects().forEachEffect(record, (_, key, _) -> link.requestReport(state.getShard(key)));
+            case SUPPLIER_CHARGE ->
+                link.requestReport(Keys.getHomeShard(context.id().group(), context.shardCount()));
+            case SALE, WRITE_OFF, ACCOUNT_SIGNUP, GIFT_CARD_ISSUE -> {}
+        }
+    }
+}

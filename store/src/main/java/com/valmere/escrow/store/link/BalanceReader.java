@@ -1,0 +1,76 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.protocol.wire.BalanceRequest;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.store.state.StoreState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads an account or a gift card at its shard, after the shard has merged this store's own operations on it. */
+public final class BalanceReader {
+    private record MergeWait(int shard, long position, CompletableFuture<Void> merged) {}
+
+    private final NodeContext context;
+    private final StoreState state;
+    private final Reporter reporter;
+    private final LinkResources resources;
+    private final Set<MergeWait> waits = new LinkedHashSet<>();
+
+    BalanceReader(NodeContext context, StoreState state, Reporter reporter, LinkResources resources) {
+        this.context = context;
+        this.state = state;
+        this.reporter = reporter;
+        this.resources = resources;
+    }
+
+    /** Fails with {@link UnavailableException} after a lease's time, so the caller can tell if the store is cut off. */
+    public CompletableFuture<BalanceResponse> readBalance(long key) {
+        BalanceRequest request = BalanceRequest.newBuilder().setKey(key).build();
+        return awaitMerge(state.getShard(key))
+                .thenCompose(_ -> resources
+                        .balanceRpc()
+                        .call(
+                                resources.gateways().getGateway(),
+                                request,
+                                context.timeouts().leaseMs()));
+    }
+
+    void handleProgress(int shard) {
+        if (waits.isEmpty()) {
+            return;
+        }
+        long mergedPosition = reporter.getWindow(shard).getMergedPosition();
+        List<MergeWait> candidates = new ArrayList<>(waits);
+        for (MergeWait wait : candidates) {
+            if (wait.shard() == shard && wait.position() <= mergedPosition) {
+                wait.merged().complete(null);
+            }
+        }
+    }
+
+    private CompletableFuture<Void> awaitMerge(int shard) {
+        long position = state.getLog().getPosition();
+        if (reporter.getWindow(shard).getMergedPosition() >= position) {
+            return CompletableFuture.completedFuture(null);
+        }
+        MergeWait wait = new MergeWait(shard, position, new CompletableFuture<>());
+        waits.add(wait);
+        reporter.requestReport(shard);
+        EventLoop.Timer timeout = context.loop()
+                .schedule(
+                        context.timeouts().leaseMs(),
+                        () -> wait.merged()
+                                .completeExceptionally(new UnavailableException(
+                                        "shard " + shard + " has not merged position " + position)));
+        return wait.merged().whenComplete((_, _) -> {
+            timeout.cancel();
+            waits.remove(wait);
+        });
+    }
+}

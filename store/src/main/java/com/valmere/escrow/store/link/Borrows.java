@@ -1,0 +1,201 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.state.StoreState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
+/** What waiting sales and prefetches need of each key, with one borrow in flight per key. Soft state of the leader. */
+public final class Borrows {
+    /** A sale that waits for one or more keys. It reserves nothing. */
+    public interface Waiter {
+        /** Returns whether an attempt is being committed, after which the sale may need nothing more. */
+        boolean isRetrying();
+
+        void recordDenial(long key, long obtainable);
+
+        void retryAttempt();
+    }
+
+    private static final int MAX_PREFETCHED_KEY_COUNT = 4_096;
+
+    /** @param isRequested whether a borrow was sent after the need arose, so that a denial is current enough for it */
+    private record Need(long quantity, boolean isRequested) {}
+
+    private static final class Demand {
+        final Map<Waiter, Need> needs = new LinkedHashMap<>();
+        long prefetchQuantity;
+        long prefetchExpiryTimeMs;
+        boolean isInFlight;
+        long sendTimeMs;
+        /** What the last denial said that the store could obtain. */
+        long obtainable = Limits.MAX_BALANCE;
+    }
+
+    private final NodeContext context;
+    private final StoreState state;
+    private final IntConsumer reportRequester;
+    private final List<Long2ObjectLinkedOpenHashMap<Demand>> demandsByShard;
+
+    Borrows(NodeContext context, StoreState state, IntConsumer reportRequester) {
+        this.context = context;
+        this.state = state;
+        this.reportRequester = reportRequester;
+        this.demandsByShard = Stream.generate(Long2ObjectLinkedOpenHashMap<Demand>::new)
+                .limit(context.shardCount())
+                .toList();
+    }
+
+    /** Adds a need, or renews one without changing its turn. */
+    public void addNeed(long key, Waiter waiter, long quantity) {
+        Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
+        demand.needs.putIfAbsent(waiter, new Need(quantity, false));
+        requestBorrow(key, demand);
+    }
+
+    public void removeNeed(long key, Waiter waiter) {
+        Demand demand = getDemands(key).get(key);
+        if (demand != null && demand.needs.remove(waiter) != null && !demand.needs.isEmpty()) {
+            requestBorrow(key, demand);
+        }
+    }
+
+    /** Borrows up to {@code quantity} ahead of a sale. Of an account, it settles for whatever can be obtained. */
+    public void prefetchKey(long key, long quantity) {
+        if (state.getSlices().getSlice(key) >= quantity
+                || !state.getSessionOfKey(key).canBorrow(key)
+                || getDemands(key).size() >= MAX_PREFETCHED_KEY_COUNT) {
+            return;
+        }
+        Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
+        demand.prefetchQuantity = Math.max(demand.prefetchQuantity, quantity);
+        demand.prefetchExpiryTimeMs =
+                context.loop().getMonotonicTimeMs() + 2 * context.timeouts().borrowTimeoutMs();
+        requestBorrow(key, demand);
+    }
+
+    /** Returns the borrows for the next report: the new ones, and those that have gone unanswered for too long. */
+    List<Borrow> takeBorrows(int shard) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        List<Borrow> borrows = new ArrayList<>();
+        demandsByShard.get(shard - 1).long2ObjectEntrySet().removeIf(entry -> {
+            Demand demand = entry.getValue();
+            boolean awaitsAnswer = demand.isInFlight
+                    && nowMs - demand.sendTimeMs < context.timeouts().reportIntervalMs() / 2;
+            if (awaitsAnswer || demand.needs.keySet().stream().anyMatch(Waiter::isRetrying)) {
+                return false;
+            }
+            long quantity = getBorrowQuantity(demand, nowMs);
+            if (quantity <= state.getSlices().getSlice(entry.getLongKey())) {
+                return demand.needs.isEmpty();
+            }
+            demand.isInFlight = true;
+            demand.sendTimeMs = nowMs;
+            demand.needs.replaceAll((_, need) -> new Need(need.quantity(), true));
+            borrows.add(Borrow.newBuilder()
+                    .setKey(entry.getLongKey())
+                    .setQuantity(quantity)
+                    .build());
+            return false;
+        });
+        return borrows;
+    }
+
+    void markLost(int shard) {
+        demandsByShard.get(shard - 1).values().forEach(demand -> demand.isInFlight = false);
+    }
+
+    /** Retries every sale that waits for {@code shard}, whose session has been partitioned. */
+    void abandonBorrows(int shard) {
+        Set<Waiter> waiters = new LinkedHashSet<>();
+        demandsByShard.get(shard - 1).values().forEach(demand -> waiters.addAll(demand.needs.keySet()));
+        demandsByShard.get(shard - 1).clear();
+        waiters.forEach(Waiter::retryAttempt);
+    }
+
+    /** Retries the sales for which the applied {@code directives} have changed something. */
+    void handleDirectives(int shard, List<Directive> directives) {
+        if (demandsByShard.get(shard - 1).isEmpty()) {
+            return;
+        }
+        Set<Waiter> affected = new LinkedHashSet<>();
+        for (Directive directive : directives) {
+            directive.getGrant().getKeysList().forEach(key -> handleGrant(key, affected));
+            directive.getSoldOut().getKeysList().forEach(key -> handleDenial(key, 0, affected));
+            KeyQuantities denial = directive.getDenial();
+            for (int i = 0; i < denial.getKeysCount(); i++) {
+                handleDenial(denial.getKeys(i), denial.getQuantities(i), affected);
+            }
+        }
+        affected.forEach(Waiter::retryAttempt);
+    }
+
+    private void handleGrant(long key, Set<Waiter> affected) {
+        Demand demand = getDemands(key).get(key);
+        if (demand == null) {
+            return;
+        }
+        long slice = state.getSlices().getSlice(key);
+        demand.isInFlight = false;
+        demand.obtainable = Limits.MAX_BALANCE;
+        if (slice >= demand.prefetchQuantity) {
+            demand.prefetchQuantity = 0;
+        }
+        demand.needs.forEach((waiter, need) -> {
+            if (need.quantity() <= slice) {
+                affected.add(waiter);
+            }
+        });
+    }
+
+    private void handleDenial(long key, long obtainable, Set<Waiter> affected) {
+        Demand demand = getDemands(key).get(key);
+        if (demand == null) {
+            return;
+        }
+        demand.isInFlight = false;
+        demand.obtainable = obtainable;
+        demand.prefetchQuantity = Keys.isAccount(key) ? Math.min(demand.prefetchQuantity, obtainable) : 0;
+        boolean isSoldOut = !state.getSessionOfKey(key).canBorrow(key);
+        demand.needs.forEach((waiter, need) -> {
+            if (isSoldOut || (need.isRequested() && need.quantity() > obtainable)) {
+                waiter.recordDenial(key, obtainable);
+                affected.add(waiter);
+            }
+        });
+    }
+
+    /** Sums the needs in order of arrival, as far as they are obtainable. */
+    private static long getBorrowQuantity(Demand demand, long nowMs) {
+        long quantity = 0;
+        for (Need need : demand.needs.values()) {
+            if (quantity > 0 && need.quantity() > demand.obtainable - quantity) {
+                break;
+            }
+            quantity += need.quantity();
+        }
+        return nowMs < demand.prefetchExpiryTimeMs ? Math.max(quantity, demand.prefetchQuantity) : quantity;
+    }
+
+    private void requestBorrow(long key, Demand demand) {
+        if (!demand.isInFlight) {
+            reportRequester.accept(state.getShard(key));
+        }
+    }
+
+    private Long2ObjectLinkedOpenHashMap<Demand> getDemands(long key) {
+        return demandsByShard.get(state.getShard(key) - 1);
+    }
+}

@@ -1,0 +1,286 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
+import com.valmere.escrow.store.log.ModeCodec;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.Session;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.ModeChange;
+import com.valmere.escrow.store.wire.StoreCommand;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's end of the escrow sessions. It turns replies and lapsed leases into the commands that move each {@link
+ * Session} through its modes. Soft state, for one term of leadership, confined to the event loop.
+ *
+ * <p>A partitioned session is probed. Once the shard answers, a long backlog is staged there before the new epoch
+ * begins, so that no lease has to outlast the transfer.
+ */
+public final class HubLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HubLink.class);
+
+    private static final long NOT_STAGING = -1;
+
+    private final class ShardLink {
+        final int shard;
+        final Session session;
+        final DirectiveFeed directives;
+
+        @Nullable
+        Mode pendingMode;
+
+        long stagingTarget = NOT_STAGING;
+        /** The last epoch in which the shard said that the claims are closed and the fence's directives applied. */
+        long settledEpoch;
+
+        ShardLink(int shard) {
+            this.shard = shard;
+            this.session = state.getSession(shard);
+            this.directives =
+                    new DirectiveFeed(shard, session, committer, (batch, result) -> handleBatch(shard, batch, result));
+        }
+    }
+
+    private final NodeContext context;
+    private final StoreState state;
+    private final Committer committer;
+    private final Leases leases;
+    private final int maxUnstagedEventCount;
+    private final Reporter reporter;
+    private final ProgressRecorder progress;
+    private final BalanceReader balances;
+    private final Consumer<LogRecord> decisionListener;
+    private final Runnable leaseListener;
+    private final List<ShardLink> links;
+    private final EventLoop.Timer tickTimer;
+
+    /**
+     * @param decisionListener gets the outcome of each decided intent
+     * @param leaseListener runs when the followers should learn the leases
+     */
+    public HubLink(
+            NodeContext context,
+            StoreState state,
+            Committer committer,
+            LinkResources resources,
+            Consumer<LogRecord> decisionListener,
+            Runnable leaseListener) {
+        this.context = context;
+        this.state = state;
+        this.committer = committer;
+        this.leases = resources.leases();
+        this.maxUnstagedEventCount = resources.reportSettings().maxUnstagedEventCount();
+        this.reporter = new Reporter(context, state, committer, resources);
+        this.progress =
+                new ProgressRecorder(context.loop(), state, committer, reporter, resources.directory()::getLedgerIndex);
+        this.balances = new BalanceReader(context, state, reporter, resources);
+        this.decisionListener = decisionListener;
+        this.leaseListener = leaseListener;
+        this.links = IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(ShardLink::new)
+                .toList();
+        this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::tick);
+        context.loop().execute(this::tick);
+    }
+
+    public Borrows getBorrows() {
+        return reporter.getBorrows();
+    }
+
+    public BalanceReader getBalances() {
+        return balances;
+    }
+
+    /** Returns the store's mode, which is partitioned from the moment that a lease lapses. */
+    public Mode getMode() {
+        expireLeases();
+        return links.stream().anyMatch(link -> link.pendingMode == Mode.PARTITIONED)
+                ? Mode.PARTITIONED
+                : state.getMode();
+    }
+
+    /** Returns whether a command that is submitted now may find the session partitioned. */
+    public boolean mayBePartitioned(int shard) {
+        ShardLink link = links.get(shard - 1);
+        return !link.session.isLive() || link.pendingMode == Mode.PARTITIONED;
+    }
+
+    /** Returns whether the session is in recovery and may yet receive the items that it missed. */
+    public boolean isCatchingUp(int shard) {
+        ShardLink link = links.get(shard - 1);
+        return link.session.getMode() == Mode.RECOVERY && link.settledEpoch != link.session.getEpoch();
+    }
+
+    /** Returns the number of events that some shard has not merged, as far as this leader knows. */
+    public long getUnmergedEventCount() {
+        return links.stream()
+                .mapToLong(link -> state.getLog().getPosition()
+                        - reporter.getWindow(link.shard).getMergedPosition())
+                .reduce(0, Math::max);
+    }
+
+    /** Submits the partition of each session whose lease has lapsed. It precedes any command submitted afterwards. */
+    public void expireLeases() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        for (ShardLink link : links) {
+            if (link.session.isLive() && leases.isLapsed(link.shard, nowMs)) {
+                changeMode(link, Mode.PARTITIONED);
+            }
+        }
+    }
+
+    public void requestReport(int shard) {
+        if (state.getSession(shard).isLive()) {
+            reporter.requestReport(shard);
+        }
+    }
+
+    public void handleMessage(NodeId gateway, HubMessage message) {
+        for (Reply reply : message.getRepliesList()) {
+            if (reply.getStore() == context.id().group() && reply.getShard() >= 1 && reply.getShard() <= links.size()) {
+                handleReply(gateway, links.get(reply.getShard() - 1), reply);
+            }
+        }
+    }
+
+    /** Learns the position that two hubs have fsynced. */
+    public void handleArchived(long position) {
+        progress.advanceArchivedPosition(position);
+        links.forEach(this::finishRecoveryIfDone);
+    }
+
+    public void stop() {
+        tickTimer.cancel();
+    }
+
+    private void tick() {
+        if (!committer.isStopped()) {
+            expireLeases();
+            reporter.tick();
+            progress.tick();
+            leaseListener.run();
+        }
+    }
+
+    private void handleReply(NodeId gateway, ShardLink link, Reply reply) {
+        boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
+        boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
+        long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
+        balances.handleProgress(link.shard);
+        if (!link.session.isLive()) {
+            if (isAnswer && leaseExpiryTimeMs > context.loop().getMonotonicTimeMs()) {
+                reconnectSession(link, reply, leaseExpiryTimeMs);
+            }
+            return;
+        }
+        if (isAnswer && isFirstAnswer) {
+            reporter.requestReport(link.shard);
+        }
+        if (reply.getEpoch() != link.session.getEpoch()) {
+            return;
+        }
+        if (reply.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {
+            changeMode(link, Mode.PARTITIONED);
+            return;
+        }
+        if (isAnswer) {
+            leases.extendLease(link.shard, leaseExpiryTimeMs);
+        }
+        link.directives.addDirectives(reply);
+        if (reply.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
+            link.settledEpoch = reply.getEpoch();
+            finishRecoveryIfDone(link);
+        }
+    }
+
+    private void reconnectSession(ShardLink link, Reply reply, long leaseExpiryTimeMs) {
+        long position = state.getLog().getPosition();
+        if (reply.getCursor() > position || reply.getEpoch() > link.session.getEpoch()) {
+            LOGGER.warn(
+                    "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}",
+                    link.shard,
+                    reply.getCursor(),
+                    reply.getEpoch(),
+                    position,
+                    link.session.getEpoch());
+            return;
+        }
+        if (link.stagingTarget == NOT_STAGING) {
+            link.stagingTarget = position;
+        }
+        if (link.stagingTarget - reply.getCursor() > maxUnstagedEventCount) {
+            if (reporter.getWindow(link.shard).getNextStartPosition() < link.stagingTarget) {
+                reporter.requestReport(link.shard);
+            }
+            return;
+        }
+        leases.extendLease(link.shard, leaseExpiryTimeMs);
+        leaseListener.run();
+        changeMode(link, Mode.RECOVERY);
+    }
+
+    private void finishRecoveryIfDone(ShardLink link) {
+        Session session = link.session;
+        if (session.getMode() == Mode.RECOVERY
+                && link.settledEpoch == session.getEpoch()
+                && progress.getArchivedPosition() >= session.getEpochStartPosition()) {
+            changeMode(link, Mode.CONNECTED);
+        }
+    }
+
+    private void changeMode(ShardLink link, Mode target) {
+        if (link.pendingMode == target || link.pendingMode == Mode.PARTITIONED) {
+            return;
+        }
+        if (target == Mode.PARTITIONED) {
+            progress.flushSpending();
+        }
+        link.pendingMode = target;
+        ModeChange.Builder change = ModeChange.newBuilder()
+                .setShard(link.shard)
+                .setEpoch(link.session.getEpoch())
+                .setTarget(ModeCodec.encodeMode(target));
+        committer.submitCommand(StoreCommand.newBuilder().setModeChange(change)).whenComplete((_, failure) -> {
+            if (link.pendingMode == target) {
+                link.pendingMode = null;
+            }
+            if (failure == null && !committer.isStopped()) {
+                handleModeChange(link);
+            }
+        });
+    }
+
+    private void handleModeChange(ShardLink link) {
+        Mode mode = link.session.getMode();
+        LOGGER.info(
+                "the session with shard {} is {} in epoch {}", link.shard, mode.getApiName(), link.session.getEpoch());
+        link.stagingTarget = NOT_STAGING;
+        switch (mode) {
+            case PARTITIONED -> reporter.getBorrows().abandonBorrows(link.shard);
+            case RECOVERY -> reporter.requestReport(link.shard);
+            // The end of recovery releases the queued supplier charges.
+            case CONNECTED -> requestReport(Keys.getHomeShard(context.id().group(), links.size()));
+        }
+    }
+
+    private void handleBatch(int shard, List<Directive> batch, Result.Applied result) {
+        reporter.getBorrows().handleDirectives(shard, batch);
+        result.decidedIntents().forEach(decisionListener);
+        reporter.requestReport(shard);
+    }
+}

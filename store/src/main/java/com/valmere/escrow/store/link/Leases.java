@@ -1,0 +1,44 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.store.wire.LeaseNotice;
+import java.util.Arrays;
+
+/**
+ * When the store's lease with each shard lapses, on this node's monotonic clock. The leader tells its followers what is
+ * left, so that its successor neither changes the mode nor extends a lease. A restarted node holds none.
+ */
+public final class Leases {
+    private final EventLoop loop;
+    private final long[] expiryTimesMs;
+
+    public Leases(EventLoop loop, int shardCount) {
+        this.loop = loop;
+        this.expiryTimesMs = new long[shardCount];
+        Arrays.fill(expiryTimesMs, loop.getMonotonicTimeMs());
+    }
+
+    public LeaseNotice createNotice() {
+        long nowMs = loop.getMonotonicTimeMs();
+        LeaseNotice.Builder notice = LeaseNotice.newBuilder();
+        for (long expiryTimeMs : expiryTimesMs) {
+            notice.addRemainingMs(Math.max(0, expiryTimeMs - nowMs));
+        }
+        return notice.build();
+    }
+
+    public void applyNotice(LeaseNotice notice) {
+        long nowMs = loop.getMonotonicTimeMs();
+        for (int i = 0; i < Math.min(notice.getRemainingMsCount(), expiryTimesMs.length); i++) {
+            extendLease(i + 1, nowMs + notice.getRemainingMs(i));
+        }
+    }
+
+    boolean isLapsed(int shard, long nowMs) {
+        return nowMs >= expiryTimesMs[shard - 1];
+    }
+
+    void extendLease(int shard, long expiryTimeMs) {
+        expiryTimesMs[shard - 1] = Math.max(expiryTimesMs[shard - 1], expiryTimeMs);
+    }
+}

@@ -1,0 +1,14 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.protocol.wire.BalanceRequest;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.store.directory.AllowanceDirectory;
+
+/** The parts of the hub link that belong to the node, and outlive a term of leadership. */
+public record LinkResources(
+        ReportSettings reportSettings,
+        Gateways gateways,
+        Leases leases,
+        AllowanceDirectory directory,
+        Rpc<BalanceRequest, BalanceResponse> balanceRpc) {}

@@ -1,0 +1,110 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.state.UnreflectedSpending;
+import com.valmere.escrow.store.wire.Progress;
+import com.valmere.escrow.store.wire.StoreCommand;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Commits what the hubs have acknowledged, which lets every replica forget spending and expire segments. It does so
+ * rarely, because each command costs three fsyncs and nothing but memory and disk space depends on it.
+ */
+final class ProgressRecorder {
+    private static final long SPENDING_INTERVAL_MS = 2_000;
+    private static final long POSITION_INTERVAL_MS = 30_000;
+
+    /** An idle store still advances its retention clock. */
+    private static final long IDLE_INTERVAL_MS = Duration.ofMinutes(30).toMillis();
+
+    /** Spending is forgotten this long after the leader's directory reflects it, when the followers' do too. */
+    private static final long DIRECTORY_LAG_MS = 30_000;
+
+    private final EventLoop loop;
+    private final StoreState state;
+    private final Committer committer;
+    private final Reporter reporter;
+    private final IntToLongFunction directoryIndexOfShard;
+    private long[] laggedDirectoryIndexes;
+    private long[] sampledDirectoryIndexes;
+    private long sampleTimeMs;
+    private long commitTimeMs;
+    private long archivedPosition;
+
+    ProgressRecorder(
+            EventLoop loop,
+            StoreState state,
+            Committer committer,
+            Reporter reporter,
+            IntToLongFunction directoryIndexOfShard) {
+        this.loop = loop;
+        this.state = state;
+        this.committer = committer;
+        this.reporter = reporter;
+        this.directoryIndexOfShard = directoryIndexOfShard;
+        this.laggedDirectoryIndexes = new long[state.getShardCount()];
+        this.sampledDirectoryIndexes = laggedDirectoryIndexes;
+        this.sampleTimeMs = loop.getMonotonicTimeMs();
+        this.commitTimeMs = sampleTimeMs;
+        this.archivedPosition = state.getArchivedPosition();
+    }
+
+    long getArchivedPosition() {
+        return archivedPosition;
+    }
+
+    void advanceArchivedPosition(long position) {
+        archivedPosition = Math.max(archivedPosition, position);
+    }
+
+    void tick() {
+        long nowMs = loop.getMonotonicTimeMs();
+        if (nowMs - sampleTimeMs >= DIRECTORY_LAG_MS) {
+            sampleTimeMs = nowMs;
+            laggedDirectoryIndexes = sampledDirectoryIndexes;
+            sampledDirectoryIndexes = new long[state.getShardCount()];
+            Arrays.setAll(sampledDirectoryIndexes, i -> directoryIndexOfShard.applyAsLong(i + 1));
+        }
+        if (nowMs - commitTimeMs >= getIntervalMs()) {
+            commitProgress();
+        }
+    }
+
+    /** Commits at once if that frees part of an allowance, which matters from the moment a session is partitioned. */
+    void flushSpending() {
+        if (getIntervalMs() == SPENDING_INTERVAL_MS) {
+            commitProgress();
+        }
+    }
+
+    private long getIntervalMs() {
+        boolean hasAdvanced = archivedPosition > state.getArchivedPosition();
+        for (int shard = 1; shard <= state.getShardCount(); shard++) {
+            UnreflectedSpending spending = state.getSpending(shard);
+            if (spending.hasUnmergedThrough(getMergedPosition(shard))) {
+                return SPENDING_INTERVAL_MS;
+            }
+            hasAdvanced |= getMergedPosition(shard) > state.getSession(shard).getMergedPosition()
+                    || spending.hasMergedThrough(laggedDirectoryIndexes[shard - 1]);
+        }
+        return hasAdvanced ? POSITION_INTERVAL_MS : IDLE_INTERVAL_MS;
+    }
+
+    private long getMergedPosition(int shard) {
+        return reporter.getWindow(shard).getMergedPosition();
+    }
+
+    private void commitProgress() {
+        commitTimeMs = loop.getMonotonicTimeMs();
+        Progress.Builder progress = Progress.newBuilder().setArchivedPosition(archivedPosition);
+        for (int shard = 1; shard <= state.getShardCount(); shard++) {
+            progress.addMergedPositions(getMergedPosition(shard))
+                    .addLedgerIndexes(reporter.getWindow(shard).getLedgerIndex())
+                    .addDirectoryIndexes(laggedDirectoryIndexes[shard - 1]);
+        }
+        committer.submitCommand(StoreCommand.newBuilder().setProgress(progress));
+    }
+}

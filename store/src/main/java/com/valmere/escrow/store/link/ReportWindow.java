@@ -1,0 +1,129 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import java.util.ArrayDeque;
+
+/**
+ * The reports in flight to one shard. Each starts where the previous one ended, without waiting for its reply. A reply
+ * whose cursor falls short of its report reveals a loss, and the next report starts at that cursor again. A probe, which
+ * is an empty partial report, reveals one just as well, so no timer has to guess how long a large report takes.
+ */
+final class ReportWindow {
+    /** What a reply said about the report that it answers. */
+    enum Acknowledgement {
+        /** The reply was pushed, or answers a report that this window no longer tracks. */
+        NONE,
+        ACCEPTED,
+        REWOUND
+    }
+
+    private static final int MAX_REPORTS_IN_FLIGHT = 4;
+    private static final int MAX_TRACKED_COUNT = 64;
+
+    /** Between hubs, a smaller report may overtake one with more keys than this, so none is sent behind it. */
+    private static final int MAX_PIPELINED_KEY_COUNT = 1_000;
+
+    /** 1 Mbit/s: a slow link is not a silent one. */
+    private static final int MIN_BYTES_PER_MS = 125;
+
+    /** @param weight the share of {@link #MAX_REPORTS_IN_FLIGHT} that the report takes */
+    private record SentReport(long sendTimeMs, long endPosition, int sizeBytes, int weight) {}
+
+    private final ArrayDeque<SentReport> unanswered = new ArrayDeque<>();
+    private long nextStartPosition;
+    private long mergedPosition;
+    private long ledgerIndex;
+    private boolean isCursorKnown;
+
+    ReportWindow(long mergedPosition) {
+        this.nextStartPosition = mergedPosition;
+        this.mergedPosition = mergedPosition;
+    }
+
+    long getNextStartPosition() {
+        return nextStartPosition;
+    }
+
+    long getMergedPosition() {
+        return mergedPosition;
+    }
+
+    /** Returns a Raft index of the shard at which the ledger includes {@link #getMergedPosition}, once that has risen. */
+    long getLedgerIndex() {
+        return ledgerIndex;
+    }
+
+    boolean isCursorKnown() {
+        return isCursorKnown;
+    }
+
+    boolean isOpen() {
+        int weight = 0;
+        for (SentReport report : unanswered) {
+            weight += report.weight();
+        }
+        return isCursorKnown && weight < MAX_REPORTS_IN_FLIGHT;
+    }
+
+    /** Returns whether the oldest unanswered report has waited for {@code timeoutMs} plus the transfer time. */
+    boolean isSilent(long nowMs, long timeoutMs, long bytesInFlight) {
+        return !unanswered.isEmpty()
+                && nowMs - unanswered.getFirst().sendTimeMs() >= timeoutMs + bytesInFlight / MIN_BYTES_PER_MS;
+    }
+
+    boolean hasSentSince(long timeMs) {
+        return !unanswered.isEmpty() && unanswered.getLast().sendTimeMs() > timeMs;
+    }
+
+    long getBytesInFlight() {
+        long sizeBytes = 0;
+        for (SentReport report : unanswered) {
+            sizeBytes += report.sizeBytes();
+        }
+        return sizeBytes;
+    }
+
+    void trackReport(Report report) {
+        boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
+        int weight = report.getSums().getKeyDeltasCount() > MAX_PIPELINED_KEY_COUNT ? MAX_REPORTS_IN_FLIGHT : 1;
+        if (unanswered.size() == MAX_TRACKED_COUNT) {
+            unanswered.removeFirst();
+        }
+        unanswered.addLast(new SentReport(
+                report.getSendTimeMs(), report.getEndPosition(), report.getSerializedSize(), isProbe ? 0 : weight));
+        nextStartPosition = report.getEndPosition();
+    }
+
+    /** Matches a reply by its send time, which also keeps a reply to an earlier process from renewing the lease. */
+    Acknowledgement handleReply(Reply reply) {
+        if (reply.getMergedPosition() > mergedPosition) {
+            mergedPosition = reply.getMergedPosition();
+            ledgerIndex = reply.getLedgerIndex();
+        }
+        nextStartPosition = Math.max(nextStartPosition, reply.getCursor());
+        if (!reply.hasRenewalTimeMs() || !isTracked(reply.getRenewalTimeMs())) {
+            return Acknowledgement.NONE;
+        }
+        isCursorKnown = true;
+        SentReport answered = unanswered.removeFirst();
+        while (answered.sendTimeMs() != reply.getRenewalTimeMs()) {
+            answered = unanswered.removeFirst();
+        }
+        if (reply.getCursor() >= answered.endPosition()) {
+            return Acknowledgement.ACCEPTED;
+        }
+        unanswered.clear();
+        nextStartPosition = reply.getCursor();
+        return Acknowledgement.REWOUND;
+    }
+
+    private boolean isTracked(long sendTimeMs) {
+        for (SentReport report : unanswered) {
+            if (report.sendTimeMs() == sendTimeMs) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,280 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
+import com.valmere.escrow.store.state.Session;
+import com.valmere.escrow.store.state.StoreState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when each shard gets a report or a probe, and sends them. A short range of the log is summed on the event
+ * loop, and a longer one in the background, so that no sale waits for it.
+ */
+final class Reporter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Reporter.class);
+
+    private static final int MAX_BATCHED_REPORT_SIZE_BYTES = 16 << 10;
+    private static final int TICKS_PER_HOME_PROBE = 10;
+
+    private static final class Stream {
+        final int shard;
+        final ReportWindow window;
+        boolean isDue;
+        boolean isBuilding;
+
+        Stream(int shard, long mergedPosition) {
+            this.shard = shard;
+            this.window = new ReportWindow(mergedPosition);
+        }
+    }
+
+    private final NodeContext context;
+    private final StoreState state;
+    private final Committer committer;
+    private final Gateways gateways;
+    private final ReportSettings settings;
+    private final AllowanceDirectory directory;
+    private final Borrows borrows;
+    private final List<Stream> streams;
+    private boolean isFlushScheduled;
+    private long tickCount;
+
+    Reporter(NodeContext context, StoreState state, Committer committer, LinkResources resources) {
+        this.context = context;
+        this.state = state;
+        this.committer = committer;
+        this.gateways = resources.gateways();
+        this.settings = resources.reportSettings();
+        this.directory = resources.directory();
+        this.borrows = new Borrows(context, state, this::requestReport);
+        this.streams = IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(shard -> new Stream(shard, state.getSession(shard).getMergedPosition()))
+                .toList();
+    }
+
+    Borrows getBorrows() {
+        return borrows;
+    }
+
+    ReportWindow getWindow(int shard) {
+        return streams.get(shard - 1).window;
+    }
+
+    /** Sends a report as soon as the window allows. It is partial if the session is partitioned. */
+    void requestReport(int shard) {
+        streams.get(shard - 1).isDue = true;
+        scheduleFlush();
+    }
+
+    /** Sends every shard a report or, where none is possible, a probe. Silent shards get one through another hub too. */
+    void tick() {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        for (Stream stream : streams) {
+            stream.isDue |= state.getSession(stream.shard).isLive();
+        }
+        flushReports(true);
+        long recentTimeMs = nowMs - context.timeouts().reportIntervalMs() / 2;
+        List<Stream> idle = streams.stream()
+                .filter(stream -> !stream.window.hasSentSince(recentTimeMs))
+                .filter(stream -> !stream.isBuilding || getBacklog(stream) > settings.maxRegularEventCount())
+                .toList();
+        sendProbes(gateways.getGateway(), idle);
+        List<Stream> silent =
+                streams.stream().filter(stream -> isSilent(stream.shard)).toList();
+        if (!silent.isEmpty()) {
+            sendProbes(gateways.selectAlternative(), silent);
+        } else if (!gateways.isAtHome() && tickCount % TICKS_PER_HOME_PROBE == 0) {
+            sendProbes(gateways.beginHomeProbe(), streams);
+        }
+        tickCount++;
+    }
+
+    Acknowledgement handleReply(NodeId gateway, Reply reply) {
+        Stream stream = streams.get(reply.getShard() - 1);
+        gateways.handleReply(gateway, stream.shard, isSilent(stream.shard));
+        Acknowledgement acknowledgement = stream.window.handleReply(reply);
+        if (acknowledgement == Acknowledgement.REWOUND
+                && state.getSession(stream.shard).isLive()) {
+            borrows.markLost(stream.shard);
+            stream.isDue = true;
+        }
+        if (stream.isDue) {
+            scheduleFlush();
+        }
+        return acknowledgement;
+    }
+
+    private boolean isSilent(int shard) {
+        long bytesInFlight = 0;
+        for (Stream stream : streams) {
+            bytesInFlight += stream.window.getBytesInFlight();
+        }
+        return getWindow(shard)
+                .isSilent(
+                        context.loop().getMonotonicTimeMs(), context.timeouts().leaseMs() / 3, bytesInFlight);
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            context.loop().execute(() -> {
+                isFlushScheduled = false;
+                if (!committer.isStopped()) {
+                    flushReports(false);
+                }
+            });
+        }
+    }
+
+    private void flushReports(boolean isTick) {
+        List<Stream> inline = new ArrayList<>();
+        List<Stream> regular = new ArrayList<>();
+        List<Stream> backlog = new ArrayList<>();
+        boolean isBacklogReady = true;
+        for (Stream stream : streams) {
+            long eventCount = getBacklog(stream);
+            boolean isReady = stream.isDue && !stream.isBuilding && stream.window.isOpen() && eventCount >= 0;
+            if (eventCount > settings.maxRegularEventCount()) {
+                isBacklogReady &= isReady;
+            }
+            if (isReady) {
+                List<Stream> backgroundLane = eventCount <= settings.maxRegularEventCount() ? regular : backlog;
+                (eventCount <= settings.maxInlineEventCount() ? inline : backgroundLane).add(stream);
+            }
+        }
+        buildInline(inline);
+        buildInBackground(regular);
+        // Waiting for the other shards' replies lets one scan of a backlog serve them all.
+        if (isBacklogReady || isTick) {
+            buildInBackground(backlog);
+        }
+    }
+
+    /** Negative if the shard has merged more than this node has logged, which happens to a deposed leader. */
+    private long getBacklog(Stream stream) {
+        return state.getLog().getPosition() - stream.window.getNextStartPosition();
+    }
+
+    private void buildInline(List<Stream> lane) {
+        if (lane.isEmpty()) {
+            return;
+        }
+        try {
+            sendReports(createBuilder(lane).buildReports());
+        } catch (IOException | CorruptStateException e) {
+            LOGGER.error("cannot read the event log for a report", e);
+        }
+    }
+
+    private void buildInBackground(List<Stream> lane) {
+        if (lane.isEmpty()) {
+            return;
+        }
+        ReportBuilder builder = createBuilder(lane);
+        lane.forEach(stream -> stream.isBuilding = true);
+        context.loop().runInBackground(builder::buildReports).whenComplete((reports, failure) -> {
+            lane.forEach(stream -> stream.isBuilding = false);
+            if (committer.isStopped()) {
+                return;
+            }
+            if (failure == null) {
+                sendReports(reports);
+                scheduleFlush();
+            } else {
+                LOGGER.error("cannot read the event log for a report", failure);
+            }
+        });
+    }
+
+    /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
+    private ReportBuilder createBuilder(List<Stream> lane) {
+        int homeShard = Keys.getHomeShard(context.id().group(), context.shardCount());
+        ReportBuilder builder = new ReportBuilder(
+                state.getLog().createReader(),
+                state.getEffects(),
+                context.shardCount(),
+                homeShard,
+                settings.maxKeyCount());
+        for (Stream stream : lane) {
+            Session session = state.getSession(stream.shard);
+            Report.Builder report = createEmptyReport(stream)
+                    .setIsPartial(!session.isLive())
+                    .setAppliedDirective(session.getAppliedDirective())
+                    .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
+            if (session.isLive()) {
+                report.addAllBorrows(borrows.takeBorrows(stream.shard));
+            }
+            builder.addReport(report);
+            stream.isDue = false;
+        }
+        return builder;
+    }
+
+    private Report.Builder createEmptyReport(Stream stream) {
+        return Report.newBuilder()
+                .setStore(context.id().group())
+                .setShard(stream.shard)
+                .setEpoch(state.getSession(stream.shard).getEpoch())
+                .setStartPosition(stream.window.getNextStartPosition())
+                .setEndPosition(stream.window.getNextStartPosition())
+                .setDirectoryIndex(directory.getLedgerIndex(stream.shard));
+    }
+
+    private void sendReports(List<Report.Builder> reports) {
+        List<Report.Builder> current = new ArrayList<>();
+        for (Report.Builder report : reports) {
+            Stream stream = streams.get(report.getShard() - 1);
+            // The cursor may have moved while the report was built.
+            boolean isCurrent = report.getStartPosition() == stream.window.getNextStartPosition();
+            if (isCurrent) {
+                current.add(report);
+            }
+            if (!isCurrent || report.getIsPartial()) {
+                borrows.markLost(stream.shard);
+                stream.isDue |= state.getSession(stream.shard).isLive();
+            }
+        }
+        sendMessage(gateways.getGateway(), current);
+    }
+
+    private void sendProbes(NodeId gateway, List<Stream> targets) {
+        sendMessage(
+                gateway,
+                targets.stream()
+                        .map(stream -> createEmptyReport(stream).setIsPartial(true))
+                        .toList());
+    }
+
+    private void sendMessage(NodeId gateway, List<Report.Builder> reports) {
+        if (reports.isEmpty()) {
+            return;
+        }
+        StoreMessage.Builder message = StoreMessage.newBuilder();
+        for (Report.Builder builder : reports) {
+            Report report =
+                    builder.setSendTimeMs(context.loop().getMonotonicTimeMs()).build();
+            getWindow(report.getShard()).trackReport(report);
+            message.addReports(report);
+            if (report.getSerializedSize() > MAX_BATCHED_REPORT_SIZE_BYTES) {
+                context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+                message.clear();
+            }
+        }
+        if (message.getReportsCount() > 0) {
+            context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+        }
+    }
+}

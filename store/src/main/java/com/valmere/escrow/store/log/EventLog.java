@@ -1,0 +1,227 @@
+package com.valmere.escrow.store.log;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.replication.Snapshot.FilePrefix;
+import com.valmere.escrow.store.log.Tills.StreamKind;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.LogSnapshot;
+import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.SegmentSummary;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's events and outcomes, in append-only segment files with an index by identity. Confined to the event loop.
+ *
+ * <p>The files are a function of the applied commands alone, so they are equal on every replica and every lookup has
+ * the same answer there. Nothing here syncs: a snapshot names the prefixes that the replica syncs, and the Raft log
+ * recreates the rest. A failed read or write throws {@link UncheckedIOException}, which halts the node.
+ */
+public final class EventLog {
+    /** Tills are never forgotten, because an expired identity must never be applied again. */
+    public static final int MAX_TILL_COUNT = 200_000;
+
+    private final LogFiles files;
+    private final Tills tills;
+    private final List<SegmentSummary> sealedSegments;
+    private final List<FilePrefix> expiredFiles = new ArrayList<>();
+    private ActiveSegment activeSegment;
+    private long activeSinceMs;
+
+    /** The number of {@link #expiredFiles} that the last snapshot omits. */
+    private int omittedFileCount;
+
+    /** Opens the log at the state of {@code snapshot}, and discards every byte that the snapshot does not name. */
+    public EventLog(LogFiles files, LogSnapshot snapshot) throws IOException {
+        this.files = files;
+        this.tills = new Tills(snapshot);
+        this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
+        this.activeSinceMs = snapshot.getActiveSinceMs();
+        files.retainFiles(listFiles(snapshot));
+        SegmentSummary active =
+                sealedSegments.isEmpty() ? SegmentSummary.getDefaultInstance() : sealedSegments.removeLast();
+        this.activeSegment = new ActiveSegment(files, active.getStartPosition());
+        if (active.getSizeBytes() > 0) {
+            rebuildActiveIndex(active);
+        }
+    }
+
+    public static List<FilePrefix> listFiles(LogSnapshot snapshot) {
+        return snapshot.getSegmentsList().stream()
+                .flatMap(segment -> LogFiles.listFiles(segment).stream())
+                .toList();
+    }
+
+    /** Returns the position of the last record. Positions start at 1. */
+    public long getPosition() {
+        return activeSegment.getEndPosition();
+    }
+
+    public LogRecord appendRecord(LogRecord.Builder builder, long retentionTimeMs) {
+        LogRecord record = builder.setPosition(getPosition() + 1).build();
+        try {
+            if (activeSegment.isEmpty()) {
+                activeSinceMs = retentionTimeMs;
+            }
+            indexRecord(record, activeSegment.appendRecord(record));
+            if (activeSegment.isFull()) {
+                sealActiveSegment(retentionTimeMs);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return record;
+    }
+
+    public @Nullable LogRecord findOutcome(Identity identity) {
+        return findRecord(identity, StreamKind.OUTCOMES);
+    }
+
+    /** Returns the latest accepted void or return of {@code original}. */
+    public @Nullable LogRecord findLastReversal(Identity original) {
+        return findRecord(original, StreamKind.REVERSALS);
+    }
+
+    /** Returns whether the sequence is at or below the highest one of its till whose outcome has expired. */
+    public boolean isExpired(Identity identity) {
+        return identity.sequence() <= tills.getExpiredSequence(tills.findStream(identity.till(), StreamKind.OUTCOMES));
+    }
+
+    /** Returns the highest sequence that {@code till} has used, or a negative number if it has used none. */
+    public long getLastSequence(String till) {
+        return tills.getHighestSequence(tills.findStream(till, StreamKind.OUTCOMES));
+    }
+
+    /** Counts {@code identity} as used before it has an outcome. */
+    public void reserveIdentity(Identity identity) {
+        tills.addSequence(identity.till(), StreamKind.OUTCOMES, identity.sequence());
+    }
+
+    public boolean canAddTill(String till) {
+        return tills.getTillCount() < MAX_TILL_COUNT || tills.findStream(till, StreamKind.OUTCOMES) != Tills.NO_STREAM;
+    }
+
+    /** Drops the segments that are older than the retention period and end at or before {@code deletablePosition}. */
+    public void expireSegments(long retentionTimeMs, long deletablePosition) {
+        if (!activeSegment.isEmpty()
+                && retentionTimeMs - activeSinceMs >= files.getSettings().getMaxSegmentAgeMs()) {
+            try {
+                sealActiveSegment(retentionTimeMs);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        while (!sealedSegments.isEmpty()
+                && sealedSegments.getFirst().getEndPosition() <= deletablePosition
+                && retentionTimeMs - sealedSegments.getFirst().getSealedAtMs()
+                        >= files.getSettings().retentionMs()) {
+            SegmentSummary segment = sealedSegments.removeFirst();
+            for (int i = 0; i < segment.getStreamsCount(); i++) {
+                tills.expireSequence(segment.getStreams(i), segment.getMaxSequences(i));
+            }
+            expiredFiles.addAll(LogFiles.listFiles(segment));
+        }
+    }
+
+    public LogReader createReader() {
+        return new LogReader(files, flushSegments());
+    }
+
+    public LogSnapshot captureSnapshot() {
+        omittedFileCount = expiredFiles.size();
+        LogSnapshot.Builder snapshot =
+                LogSnapshot.newBuilder().addAllSegments(flushSegments()).setActiveSinceMs(activeSinceMs);
+        tills.copyTo(snapshot);
+        return snapshot.build();
+    }
+
+    /** Deletes the files that had expired at the last {@link #captureSnapshot}. That snapshot must be durable. */
+    public void deleteOmittedFiles() throws IOException {
+        for (; omittedFileCount > 0; omittedFileCount--) {
+            files.deleteFile(expiredFiles.removeFirst().name());
+        }
+    }
+
+    /** Abandons the log. Buffered records are not written, because a snapshot may have replaced the files. */
+    public void closeLog() throws IOException {
+        activeSegment.closeFile();
+    }
+
+    private List<SegmentSummary> flushSegments() {
+        List<SegmentSummary> segments = new ArrayList<>(sealedSegments);
+        try {
+            segments.add(activeSegment.flushSegment());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return segments;
+    }
+
+    private void sealActiveSegment(long retentionTimeMs) throws IOException {
+        sealedSegments.add(activeSegment.sealSegment(retentionTimeMs));
+        activeSegment = new ActiveSegment(files, getPosition());
+    }
+
+    private void rebuildActiveIndex(SegmentSummary active) throws IOException {
+        try (SegmentReader reader = SegmentReader.openScan(
+                files, active.getStartPosition(), LogFiles.HEADER_SIZE_BYTES, active.getSizeBytes())) {
+            while (reader.hasRecord()) {
+                int offset = reader.getOffset();
+                indexRecord(reader.readRecord(), offset);
+                activeSegment.countRecord(offset, reader.getOffset());
+            }
+        }
+    }
+
+    private void indexRecord(LogRecord record, int offset) {
+        if (!record.hasOutcome()) {
+            return;
+        }
+        Outcome outcome = record.getOutcome();
+        EncodedRequest request = outcome.getRequest();
+        addIndexEntry(request.getTill(), StreamKind.OUTCOMES, request.getSequence(), offset);
+        boolean isVoid = request.getType() == EncodedRequest.Type.TYPE_VOID && !outcome.hasRefusal();
+        if (isVoid || outcome.hasReturnedTotals()) {
+            EncodedRequest.Original original = request.getOriginal();
+            addIndexEntry(original.getTill(), StreamKind.REVERSALS, original.getSequence(), offset);
+        }
+    }
+
+    private void addIndexEntry(String till, StreamKind kind, long sequence, int offset) {
+        activeSegment.addIndexEntry(tills.addSequence(till, kind, sequence), sequence, offset);
+    }
+
+    private @Nullable LogRecord findRecord(Identity identity, StreamKind kind) {
+        int stream = tills.findStream(identity.till(), kind);
+        long sequence = identity.sequence();
+        if (sequence > tills.getHighestSequence(stream)) {
+            return null;
+        }
+        try {
+            LogRecord record = activeSegment.findRecord(stream, sequence);
+            for (int i = sealedSegments.size() - 1; record == null && i >= 0; i--) {
+                record = findSealedRecord(sealedSegments.get(i), stream, sequence);
+            }
+            return record;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private @Nullable LogRecord findSealedRecord(SegmentSummary segment, int stream, long sequence) throws IOException {
+        int column = Collections.binarySearch(segment.getStreamsList(), stream);
+        if (column < 0 || sequence < segment.getMinSequences(column) || sequence > segment.getMaxSequences(column)) {
+            return null;
+        }
+        String indexName = LogFiles.getIndexName(segment.getStartPosition());
+        int offset = SegmentIndex.readOffset(files, indexName, segment.getIndexSlotCount(), stream, sequence);
+        return offset == SegmentIndex.ABSENT
+                ? null
+                : SegmentReader.readSingleRecord(files, segment.getStartPosition(), offset, segment.getSizeBytes());
+    }
+}

@@ -1,0 +1,172 @@
+package com.valmere.escrow.store.log;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Maps between a {@link TillRequest} and its form in commands and log records. */
+public final class RequestCodec {
+    private RequestCodec() {}
+
+    public static EncodedRequest encodeRequest(TillRequest request) {
+        EncodedRequest.Builder encoded = EncodedRequest.newBuilder()
+                .setTill(request.identity().till())
+                .setSequence(request.identity().sequence());
+        if (request.reference() != null) {
+            encoded.setReference(request.reference());
+        }
+        if (request.businessDate() != null) {
+            encoded.setBusinessDate(request.businessDate());
+        }
+        return encodeOperation(encoded, request.operation()).build();
+    }
+
+    public static TillRequest decodeRequest(EncodedRequest encoded) {
+        return new TillRequest(
+                getIdentity(encoded),
+                decodeOperation(encoded),
+                encoded.hasReference() ? encoded.getReference() : null,
+                encoded.hasBusinessDate() ? encoded.getBusinessDate() : null);
+    }
+
+    public static Identity getIdentity(EncodedRequest encoded) {
+        return new Identity(encoded.getTill(), encoded.getSequence());
+    }
+
+    public static Identity getOriginalIdentity(EncodedRequest encoded) {
+        return new Identity(
+                encoded.getOriginal().getTill(), encoded.getOriginal().getSequence());
+    }
+
+    public static OperationType getType(EncodedRequest encoded) {
+        return switch (encoded.getType()) {
+            case TYPE_SALE -> OperationType.SALE;
+            case TYPE_VOID -> OperationType.VOID;
+            case TYPE_RETURN -> OperationType.RETURN;
+            case TYPE_DELIVERY -> OperationType.DELIVERY;
+            case TYPE_WRITE_OFF -> OperationType.WRITE_OFF;
+            case TYPE_ACCOUNT_SIGNUP -> OperationType.ACCOUNT_SIGNUP;
+            case TYPE_GIFT_CARD_ISSUE -> OperationType.GIFT_CARD_ISSUE;
+            case TYPE_SUPPLIER_CHARGE -> OperationType.SUPPLIER_CHARGE;
+            case UNRECOGNIZED -> throw new IllegalArgumentException("unknown request type " + encoded.getTypeValue());
+        };
+    }
+
+    public static Operation decodeOperation(EncodedRequest encoded) {
+        return switch (getType(encoded)) {
+            case SALE -> decodeSale(encoded);
+            case VOID -> new Operation.VoidSale(getOriginalIdentity(encoded));
+            case RETURN -> decodeReturn(encoded);
+            case DELIVERY -> new Operation.Delivery(decodeLines(encoded), encoded.getIsFound());
+            case WRITE_OFF -> new Operation.WriteOff(decodeLines(encoded));
+            case ACCOUNT_SIGNUP -> new Operation.AccountSignup(encoded.getAccountKey());
+            case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(decodeGiftCard(encoded.getGiftCard()));
+            case SUPPLIER_CHARGE -> new Operation.SupplierCharge(encoded.getSupplier(), encoded.getAmount());
+        };
+    }
+
+    public static Operation.Sale decodeSale(EncodedRequest encoded) {
+        return new Operation.Sale(
+                decodeLines(encoded),
+                encoded.getAccountKey(),
+                encoded.getEarnPoints(),
+                encoded.getRedeemPoints(),
+                encoded.hasGiftCard() ? decodeGiftCard(encoded.getGiftCard()) : null);
+    }
+
+    private static EncodedRequest.Builder encodeOperation(EncodedRequest.Builder encoded, Operation operation) {
+        return switch (operation) {
+            case Operation.Sale sale -> encodeSale(encoded, sale);
+            case Operation.VoidSale voidSale ->
+                encoded.setType(EncodedRequest.Type.TYPE_VOID).setOriginal(encodeOriginal(0, voidSale.original()));
+            case Operation.Return saleReturn -> encodeReturn(encoded, saleReturn);
+            case Operation.Delivery delivery ->
+                encodeLines(encoded, delivery.lines())
+                        .setType(EncodedRequest.Type.TYPE_DELIVERY)
+                        .setIsFound(delivery.isFound());
+            case Operation.WriteOff writeOff ->
+                encodeLines(encoded, writeOff.lines()).setType(EncodedRequest.Type.TYPE_WRITE_OFF);
+            case Operation.AccountSignup signup ->
+                encoded.setType(EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP).setAccountKey(signup.accountKey());
+            case Operation.GiftCardIssue issue ->
+                encoded.setType(EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE).setGiftCard(encodeGiftCard(issue.giftCard()));
+            case Operation.SupplierCharge charge ->
+                encoded.setType(EncodedRequest.Type.TYPE_SUPPLIER_CHARGE)
+                        .setSupplier(charge.supplier())
+                        .setAmount(charge.amount());
+        };
+    }
+
+    private static EncodedRequest.Builder encodeSale(EncodedRequest.Builder encoded, Operation.Sale sale) {
+        if (sale.giftCard() != null) {
+            encoded.setGiftCard(encodeGiftCard(sale.giftCard()));
+        }
+        return encodeLines(encoded, sale.lines())
+                .setType(EncodedRequest.Type.TYPE_SALE)
+                .setAccountKey(sale.accountKey())
+                .setEarnPoints(sale.earnPoints())
+                .setRedeemPoints(sale.redeemPoints());
+    }
+
+    private static EncodedRequest.Builder encodeReturn(EncodedRequest.Builder encoded, Operation.Return saleReturn) {
+        Operation.OriginalSale original = saleReturn.original();
+        if (original != null) {
+            encoded.setOriginal(encodeOriginal(original.store(), original.identity()));
+        }
+        return encodeLines(encoded, saleReturn.lines())
+                .setType(EncodedRequest.Type.TYPE_RETURN)
+                .setAccountKey(saleReturn.accountKey())
+                .setReversePoints(saleReturn.reversePoints())
+                .setRestock(saleReturn.restock());
+    }
+
+    private static Operation.Return decodeReturn(EncodedRequest encoded) {
+        Operation.OriginalSale original = encoded.hasOriginal()
+                ? new Operation.OriginalSale(encoded.getOriginal().getStore(), getOriginalIdentity(encoded))
+                : null;
+        return new Operation.Return(
+                decodeLines(encoded),
+                encoded.getAccountKey(),
+                encoded.getReversePoints(),
+                encoded.getRestock(),
+                original);
+    }
+
+    private static EncodedRequest.Builder encodeLines(EncodedRequest.Builder encoded, List<Line> lines) {
+        for (Line line : lines) {
+            encoded.addItemKeys(line.itemKey()).addQuantities(line.quantity()).addUnitPrices(line.unitPrice());
+        }
+        return encoded;
+    }
+
+    private static List<Line> decodeLines(EncodedRequest encoded) {
+        List<Line> lines = new ArrayList<>(encoded.getItemKeysCount());
+        for (int i = 0; i < encoded.getItemKeysCount(); i++) {
+            lines.add(new Line(encoded.getItemKeys(i), encoded.getQuantities(i), encoded.getUnitPrices(i)));
+        }
+        return lines;
+    }
+
+    private static EncodedRequest.Original.Builder encodeOriginal(int store, Identity identity) {
+        return EncodedRequest.Original.newBuilder()
+                .setStore(store)
+                .setTill(identity.till())
+                .setSequence(identity.sequence());
+    }
+
+    private static EncodedRequest.GiftCard.Builder encodeGiftCard(Operation.GiftCardAmount giftCard) {
+        return EncodedRequest.GiftCard.newBuilder()
+                .setKey(giftCard.key())
+                .setCodeSuffix(giftCard.codeSuffix())
+                .setAmount(giftCard.amount());
+    }
+
+    private static Operation.GiftCardAmount decodeGiftCard(EncodedRequest.GiftCard giftCard) {
+        return new Operation.GiftCardAmount(giftCard.getKey(), giftCard.getCodeSuffix(), giftCard.getAmount());
+    }
+}

@@ -1,0 +1,40 @@
+package com.valmere.escrow.store.state;
+
+import com.valmere.escrow.store.wire.EncodedRequest;
+
+/**
+ * Keeps every sum of credits far below 2^63, so that no sequence of valid requests can overflow a slice or a report and
+ * halt all replicas. Only oversized credits count, so real traffic is never refused, even after the limit is reached.
+ */
+final class CreditLimit {
+    private static final long OVERSIZED_CREDIT = 1L << 32;
+    private static final long MAX_OVERSIZED_TOTAL = 1L << 56;
+
+    private long oversizedTotal;
+
+    CreditLimit(long oversizedTotal) {
+        this.oversizedTotal = oversizedTotal;
+    }
+
+    long getOversizedTotal() {
+        return oversizedTotal;
+    }
+
+    /** Counts the unbounded quantities of {@code request}, or returns false if they would exceed the limit. */
+    boolean admitRequest(EncodedRequest request) {
+        long credit = request.getEarnPoints() + request.getReversePoints();
+        if (request.getRestock() || request.getType() == EncodedRequest.Type.TYPE_DELIVERY) {
+            for (int i = 0; i < request.getQuantitiesCount(); i++) {
+                credit = Math.addExact(credit, request.getQuantities(i));
+            }
+        }
+        if (credit < OVERSIZED_CREDIT) {
+            return true;
+        }
+        if (credit > MAX_OVERSIZED_TOTAL - oversizedTotal) {
+            return false;
+        }
+        oversizedTotal += credit;
+        return true;
+    }
+}

@@ -1,0 +1,237 @@
+package com.valmere.escrow.store.state;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.OperationRule;
+import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.store.log.Effects;
+import com.valmere.escrow.store.log.EventLog;
+import com.valmere.escrow.store.log.ModeCodec;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.PendingIntent;
+import com.valmere.escrow.store.wire.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one attempt of a till's request: deduplication, then the rule table, then the operation itself. */
+final class Evaluation {
+    private final StoreState state;
+    private final int store;
+    private final Attempt attempt;
+    private final EncodedRequest request;
+    private final Identity identity;
+    private final Mode mode;
+    private final Outcome.Builder outcome;
+
+    Evaluation(StoreState state, int store, Attempt attempt, long wallTimeMs) {
+        this.state = state;
+        this.store = store;
+        this.attempt = attempt;
+        this.request = attempt.getRequest();
+        this.identity = RequestCodec.getIdentity(request);
+        this.mode = state.getMode();
+        this.outcome = Outcome.newBuilder()
+                .setRequest(request)
+                .setFingerprint(attempt.getFingerprint())
+                .setRecordedAtMs(wallTimeMs)
+                .setMode(ModeCodec.encodeMode(mode));
+    }
+
+    Result applyAttempt() {
+        Result earlierResult = findEarlierResult();
+        if (earlierResult != null) {
+            return earlierResult;
+        }
+        EventLog log = state.getLog();
+        boolean isVoid = request.getType() == EncodedRequest.Type.TYPE_VOID;
+        if (!log.canAddTill(identity.till())
+                || (isVoid && !log.canAddTill(request.getOriginal().getTill()))) {
+            return Result.Rejected.TOO_MANY_TILLS;
+        }
+        Operation operation = RequestCodec.decodeOperation(request);
+        Refusal.Builder refusal = checkPreconditions(operation);
+        if (refusal != null) {
+            return refuseOperation(refusal);
+        }
+        return switch (OperationRule.of(operation).getRule()) {
+            case ALLOW -> acceptOperation(operation);
+            case BOUNDED -> acceptIfCovered(operation);
+            case BLOCK ->
+                mode == Mode.PARTITIONED
+                        ? refuseOperation(Refusals.of(Refusal.Code.CODE_BLOCKED_WHILE_PARTITIONED))
+                        : acceptOperation(operation);
+            case QUEUE -> state.getCharges().isFull() ? Result.Rejected.QUEUE_FULL : acceptOperation(operation);
+        };
+    }
+
+    /** An outcome that is still retained wins over the expiry watermark: it may have arrived out of order. */
+    private @Nullable Result findEarlierResult() {
+        LogRecord record = state.getLog().findOutcome(identity);
+        if (record != null) {
+            return isSameRequest(record.getOutcome())
+                    ? new Result.Recorded(record, true)
+                    : Result.Rejected.IDEMPOTENCY_CONFLICT;
+        }
+        PendingIntent intent = state.getIntents().findIntent(identity);
+        if (intent != null) {
+            return isSameRequest(intent.getOutcome())
+                    ? new Result.Undecided(
+                            state.getShard(getIntentKey(intent.getOutcome().getRequest())), true)
+                    : Result.Rejected.IDEMPOTENCY_CONFLICT;
+        }
+        return state.getLog().isExpired(identity) ? Result.Rejected.IDENTITY_EXPIRED : null;
+    }
+
+    private boolean isSameRequest(Outcome earlier) {
+        return earlier.getFingerprint() == attempt.getFingerprint();
+    }
+
+    private Refusal.@Nullable Builder checkPreconditions(Operation operation) {
+        if (state.isRetired()) {
+            return Refusals.of(Refusal.Code.CODE_STORE_RETIRED);
+        }
+        // Without an outcome, the identity's only possible reversal is a void that overtook it.
+        if (state.getLog().findLastReversal(identity) != null) {
+            return Refusals.of(Refusal.Code.CODE_VOIDED);
+        }
+        if (attempt.getUnknownSkusCount() > 0) {
+            return Refusals.of(Refusal.Code.CODE_UNKNOWN_ITEM).addAllSkus(attempt.getUnknownSkusList());
+        }
+        return operation instanceof Operation.Sale sale ? checkBlockedItems(sale) : null;
+    }
+
+    private Refusal.@Nullable Builder checkBlockedItems(Operation.Sale sale) {
+        for (Line line : sale.lines()) {
+            if (isBlocked(line.itemKey())) {
+                return Refusals.of(Refusal.Code.CODE_ITEM_BLOCKED)
+                        .addAllSkus(sale.lines().stream()
+                                .mapToLong(Line::itemKey)
+                                .distinct()
+                                .filter(this::isBlocked)
+                                .mapToObj(state.getCatalog()::getSku)
+                                .toList());
+            }
+        }
+        return null;
+    }
+
+    private boolean isBlocked(long itemKey) {
+        return state.getSessionOfKey(itemKey).blockedKeys.contains(itemKey);
+    }
+
+    private Result acceptIfCovered(Operation operation) {
+        Coverage coverage = new Coverage(state, attempt);
+        if (coverage.isCovered()) {
+            outcome.setOverdraft(coverage.getOverdraft());
+            return acceptOperation(operation);
+        }
+        if (!attempt.getIsFinal() && !coverage.getBorrowableDebits().isEmpty()) {
+            return new Result.NeedsBorrow(coverage.getBorrowableDebits());
+        }
+        return refuseOperation(coverage.createRefusal());
+    }
+
+    private Result acceptOperation(Operation operation) {
+        return switch (operation) {
+            case Operation.Sale sale -> recordSale(sale);
+            case Operation.VoidSale voidSale ->
+                recordCredit(new Reversals(state, voidSale.original()).prepareVoid(outcome));
+            case Operation.Return saleReturn -> {
+                Operation.OriginalSale original = saleReturn.original();
+                boolean isLocal = original != null && original.store() == store;
+                yield recordCredit(
+                        isLocal
+                                ? new Reversals(state, RequestCodec.getOriginalIdentity(request))
+                                        .prepareReturn(saleReturn, outcome)
+                                : null);
+            }
+            case Operation.Delivery _ -> recordCredit(null);
+            case Operation.WriteOff _ -> recordOutcome();
+            case Operation.AccountSignup _, Operation.GiftCardIssue _ -> recordIntent();
+            case Operation.SupplierCharge _ -> recordCharge();
+        };
+    }
+
+    private Result recordSale(Operation.Sale sale) {
+        if (!state.getCreditLimit().admitRequest(request)) {
+            return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
+        }
+        Result.Recorded result = recordOutcome();
+        if (sale.redeemPoints() > 0) {
+            state.getSpending(state.getShard(sale.accountKey()))
+                    .addSpending(
+                            sale.accountKey(),
+                            sale.redeemPoints(),
+                            result.record().getPosition());
+        }
+        return result;
+    }
+
+    /** Records an operation that may add stock, unless {@code refusalCode} is given. */
+    private Result recordCredit(Refusal.@Nullable Code refusalCode) {
+        if (refusalCode != null) {
+            return refuseOperation(Refusals.of(refusalCode));
+        }
+        if (!state.getCreditLimit().admitRequest(request)) {
+            outcome.clearReturnedTotals();
+            return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
+        }
+        outcome.setPartitionedShards(state.getPartitionedShards());
+        Result.Recorded result = recordOutcome();
+        // The next sale of these goods must borrow, not be refused because the shard has yet to lift the marker.
+        state.getEffects().forEachEffect(result.record(), (sum, key, _) -> {
+            if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {
+                state.getSessionOfKey(key).soldOutKeys.remove(key);
+            }
+        });
+        return result;
+    }
+
+    private Result recordIntent() {
+        if (state.getIntents().isFull()) {
+            return Result.Rejected.QUEUE_FULL;
+        }
+        long key = getIntentKey(request);
+        long position = state.getLog().getPosition() + 1;
+        state.appendRecord(LogRecord.newBuilder()
+                .setIntent(Intent.newBuilder()
+                        .setPosition(position)
+                        .setEpoch(state.getSessionOfKey(key).getEpoch())
+                        .setKey(key)
+                        .setAmount(request.getGiftCard().getAmount())));
+        outcome.setGiftCardCode(attempt.getGiftCardCode());
+        state.getIntents()
+                .addIntent(PendingIntent.newBuilder()
+                        .setPosition(position)
+                        .setOutcome(outcome)
+                        .build());
+        state.getLog().reserveIdentity(identity);
+        return new Result.Undecided(state.getShard(key), false);
+    }
+
+    private Result recordCharge() {
+        Result.Recorded result = recordOutcome();
+        state.getCharges().addCharge(result.record());
+        state.releaseChargesIfConnected();
+        return result;
+    }
+
+    private Result refuseOperation(Refusal.Builder refusal) {
+        Refusals.convertToRefusal(outcome, refusal);
+        return recordOutcome();
+    }
+
+    private Result.Recorded recordOutcome() {
+        return new Result.Recorded(state.appendRecord(LogRecord.newBuilder().setOutcome(outcome)), false);
+    }
+
+    private static long getIntentKey(EncodedRequest request) {
+        return request.hasGiftCard() ? request.getGiftCard().getKey() : request.getAccountKey();
+    }
+}

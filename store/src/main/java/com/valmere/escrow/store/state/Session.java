@@ -1,0 +1,125 @@
+package com.valmere.escrow.store.state;
+
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.store.log.ModeCodec;
+import com.valmere.escrow.store.wire.SessionSnapshot;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * The store's replicated state of its session with one shard. It starts partitioned, in epoch 0. These are all the
+ * transitions, and a leader election is none of them:
+ *
+ * <pre>
+ * PARTITIONED -> RECOVERY      the shard answers again; the epoch rises by one
+ * RECOVERY    -> CONNECTED     the shard has closed the claims, and the log is archived up to the epoch's start
+ * RECOVERY    -> PARTITIONED   the lease lapses, or the shard has expired the session
+ * CONNECTED   -> PARTITIONED   likewise
+ * </pre>
+ */
+public final class Session {
+    /** Items that the store refuses without a borrow when their slice is short. */
+    final LongSet soldOutKeys;
+
+    final LongSet blockedKeys;
+
+    private Mode mode;
+    private long epoch;
+    private long epochStartPosition;
+    private long appliedDirective;
+    private long mergedPosition;
+    private boolean isRetired;
+
+    Session(SessionSnapshot snapshot) {
+        this.mode = ModeCodec.decodeMode(snapshot.getMode());
+        this.epoch = snapshot.getEpoch();
+        this.epochStartPosition = snapshot.getEpochStartPosition();
+        this.appliedDirective = snapshot.getAppliedDirective();
+        this.mergedPosition = snapshot.getMergedPosition();
+        this.soldOutKeys = new LongOpenHashSet(snapshot.getSoldOutKeysList());
+        this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
+        this.isRetired = snapshot.getIsRetired();
+    }
+
+    public Mode getMode() {
+        return mode;
+    }
+
+    public boolean isLive() {
+        return mode != Mode.PARTITIONED;
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public long getEpochStartPosition() {
+        return epochStartPosition;
+    }
+
+    public long getAppliedDirective() {
+        return appliedDirective;
+    }
+
+    /** Returns a lower bound of the position that the shard has merged. */
+    public long getMergedPosition() {
+        return mergedPosition;
+    }
+
+    public boolean isRetired() {
+        return isRetired;
+    }
+
+    /** Returns whether a borrow of {@code key} could succeed. */
+    public boolean canBorrow(long key) {
+        return isLive() && !soldOutKeys.contains(key);
+    }
+
+    /** Makes the transition to {@code target} if the session is still in {@code expectedEpoch} and it is legal. */
+    void changeMode(long expectedEpoch, Mode target, long position) {
+        boolean isLegal = switch (mode) {
+            case PARTITIONED -> target == Mode.RECOVERY;
+            case RECOVERY -> target != Mode.RECOVERY;
+            case CONNECTED -> target == Mode.PARTITIONED;
+        };
+        if (!isLegal || epoch != expectedEpoch) {
+            return;
+        }
+        mode = target;
+        if (target == Mode.RECOVERY) {
+            epoch++;
+            epochStartPosition = position;
+            soldOutKeys.clear();
+        }
+    }
+
+    /** Counts a directive as applied, and returns true, if it is the next one and the fence has not cancelled it. */
+    boolean admitDirective(long directiveEpoch, long number) {
+        boolean isAdmitted = isLive() && directiveEpoch == epoch && number == appliedDirective + 1;
+        if (isAdmitted) {
+            appliedDirective = number;
+        }
+        return isAdmitted;
+    }
+
+    void advanceMergedPosition(long position) {
+        mergedPosition = Math.max(mergedPosition, position);
+    }
+
+    void markRetired() {
+        isRetired = true;
+    }
+
+    SessionSnapshot captureSnapshot() {
+        return SessionSnapshot.newBuilder()
+                .setMode(ModeCodec.encodeMode(mode))
+                .setEpoch(epoch)
+                .setEpochStartPosition(epochStartPosition)
+                .setAppliedDirective(appliedDirective)
+                .setMergedPosition(mergedPosition)
+                .addAllSoldOutKeys(soldOutKeys)
+                .addAllBlockedKeys(blockedKeys)
+                .setIsRetired(isRetired)
+                .build();
+    }
+}

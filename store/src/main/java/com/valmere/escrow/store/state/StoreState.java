@@ -1,0 +1,231 @@
+package com.valmere.escrow.store.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.store.log.Effects;
+import com.valmere.escrow.store.log.EventLog;
+import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.Progress;
+import com.valmere.escrow.store.wire.SessionSnapshot;
+import com.valmere.escrow.store.wire.SpendingSnapshot;
+import com.valmere.escrow.store.wire.StoreSnapshot;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+
+/** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
+public final class StoreState {
+    /** The shards must fit the bit set {@code Outcome.partitioned_shards}. */
+    public static final int MAX_SHARD_COUNT = Long.SIZE;
+
+    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+
+    private final List<Session> sessions;
+    private final List<UnreflectedSpending> spending;
+    private final Catalog catalog;
+    private final Slices slices;
+    private final PendingIntents intents;
+    private final ChargeQueue charges;
+    private final CreditLimit creditLimit;
+    private final EventLog log;
+    private final Effects effects;
+    private long retentionTimeMs;
+    private long archivedPosition;
+
+    private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, LogFiles files) throws IOException {
+        this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
+        this.spending = snapshot.getSpendingList().stream()
+                .map(UnreflectedSpending::new)
+                .toList();
+        this.catalog = catalog;
+        this.slices = slices;
+        this.intents = new PendingIntents(snapshot.getIntentsList());
+        this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
+        this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
+        this.log = new EventLog(files, snapshot.getLog());
+        this.effects = new Effects(sessions.size());
+        this.retentionTimeMs = snapshot.getRetentionTimeMs();
+        this.archivedPosition = snapshot.getArchivedPosition();
+    }
+
+    static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
+        StoreSnapshot.Builder snapshot = StoreSnapshot.newBuilder();
+        for (int shard = 1; shard <= shardCount; shard++) {
+            snapshot.addSessions(SessionSnapshot.getDefaultInstance())
+                    .addSpending(SpendingSnapshot.getDefaultInstance());
+        }
+        return new StoreState(snapshot.build(), new Catalog(shardCount), new Slices(), files);
+    }
+
+    static StoreState readFrom(InputStream stream, int shardCount, LogFiles files) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(stream);
+        StoreSnapshot snapshot = input.readMessage(StoreSnapshot.parser(), ExtensionRegistryLite.getEmptyRegistry());
+        if (snapshot.getFormatVersion() != SNAPSHOT_FORMAT_VERSION || snapshot.getSessionsCount() != shardCount) {
+            throw new IllegalStateException("expected a snapshot of version " + SNAPSHOT_FORMAT_VERSION + " with "
+                    + shardCount + " shards, got version " + snapshot.getFormatVersion() + " with "
+                    + snapshot.getSessionsCount());
+        }
+        return new StoreState(snapshot, Catalog.readFrom(input, shardCount), Slices.readFrom(input), files);
+    }
+
+    public int getShardCount() {
+        return sessions.size();
+    }
+
+    public int getShard(long key) {
+        return Keys.getShard(key, sessions.size());
+    }
+
+    public Session getSession(int shard) {
+        return sessions.get(shard - 1);
+    }
+
+    public Session getSessionOfKey(long key) {
+        return getSession(getShard(key));
+    }
+
+    public UnreflectedSpending getSpending(int shard) {
+        return spending.get(shard - 1);
+    }
+
+    /** Returns the worst mode of the sessions. */
+    public Mode getMode() {
+        Mode worst = Mode.CONNECTED;
+        for (Session session : sessions) {
+            if (session.getMode().compareTo(worst) > 0) {
+                worst = session.getMode();
+            }
+        }
+        return worst;
+    }
+
+    /** Returns the points that the store can redeem while it is cut off from the account's shard. */
+    public long getPartitionedPoints(long accountKey, long allowance, long directoryIndex) {
+        long remaining = getSpending(getShard(accountKey)).getRemainingAllowance(accountKey, allowance, directoryIndex);
+        return Math.max(slices.getSlice(accountKey), remaining);
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public Slices getSlices() {
+        return slices;
+    }
+
+    public PendingIntents getIntents() {
+        return intents;
+    }
+
+    public ChargeQueue getCharges() {
+        return charges;
+    }
+
+    public EventLog getLog() {
+        return log;
+    }
+
+    public Effects getEffects() {
+        return effects;
+    }
+
+    public long getRetentionTimeMs() {
+        return retentionTimeMs;
+    }
+
+    /** Returns a lower bound of the position that two hubs have archived. */
+    public long getArchivedPosition() {
+        return archivedPosition;
+    }
+
+    CreditLimit getCreditLimit() {
+        return creditLimit;
+    }
+
+    boolean isRetired() {
+        for (Session session : sessions) {
+            if (session.isRetired()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the value of {@code Outcome.partitioned_shards}. */
+    long getPartitionedShards() {
+        long shards = 0;
+        for (int i = 0; i < sessions.size(); i++) {
+            shards |= sessions.get(i).isLive() ? 0 : 1L << i;
+        }
+        return shards;
+    }
+
+    /** Logs an event, and applies its effects to the slices. */
+    LogRecord appendRecord(LogRecord.Builder builder) {
+        LogRecord record = log.appendRecord(builder, retentionTimeMs);
+        effects.forEachEffect(record, slices);
+        return record;
+    }
+
+    void releaseChargesIfConnected() {
+        if (getMode() == Mode.CONNECTED) {
+            charges.drainCharges()
+                    .forEach(charge -> appendRecord(LogRecord.newBuilder().setReleasedCharge(charge)));
+        }
+    }
+
+    void advanceRetentionTime(long timeMs) {
+        retentionTimeMs = Math.max(retentionTimeMs, timeMs);
+    }
+
+    void applyProgress(Progress progress) {
+        archivedPosition = Math.max(archivedPosition, progress.getArchivedPosition());
+        long deletablePosition = archivedPosition;
+        for (int i = 0; i < sessions.size(); i++) {
+            sessions.get(i).advanceMergedPosition(progress.getMergedPositions(i));
+            spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
+            spending.get(i).forgetReflected(progress.getDirectoryIndexes(i));
+            deletablePosition = Math.min(deletablePosition, sessions.get(i).getMergedPosition());
+        }
+        log.expireSegments(retentionTimeMs, deletablePosition);
+    }
+
+    Snapshot captureSnapshot() {
+        StoreSnapshot head = StoreSnapshot.newBuilder()
+                .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+                .setRetentionTimeMs(retentionTimeMs)
+                .setArchivedPosition(archivedPosition)
+                .addAllSessions(sessions.stream().map(Session::captureSnapshot).toList())
+                .addAllSpending(spending.stream()
+                        .map(UnreflectedSpending::captureSnapshot)
+                        .toList())
+                .addAllIntents(intents.getIntents())
+                .addAllQueuedCharges(charges.getCharges())
+                .setOversizedCreditTotal(creditLimit.getOversizedTotal())
+                .setLog(log.captureSnapshot())
+                .build();
+        SnapshotPart catalogPart = catalog.captureSnapshot();
+        SnapshotPart slicesPart = slices.captureSnapshot();
+        return new Snapshot() {
+            @Override
+            public void writeTo(OutputStream stream) throws IOException {
+                CodedOutputStream output = CodedOutputStream.newInstance(stream);
+                output.writeMessageNoTag(head);
+                catalogPart.writeTo(output);
+                slicesPart.writeTo(output);
+                output.flush();
+            }
+
+            @Override
+            public List<FilePrefix> getFiles() {
+                return EventLog.listFiles(head.getLog());
+            }
+        };
+    }
+}

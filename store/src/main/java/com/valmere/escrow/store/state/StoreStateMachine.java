@@ -1,0 +1,119 @@
+package com.valmere.escrow.store.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.log.ModeCodec;
+import com.valmere.escrow.store.wire.ModeChange;
+import com.valmere.escrow.store.wire.StoreCommand;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a store's commands, alike on the leader, on followers and during replay. It has no clock and no randomness,
+ * and reaches the disk only through the event log.
+ */
+public final class StoreStateMachine implements StateMachine<Result> {
+    public static final int COMMAND_FORMAT_VERSION = 1;
+
+    private final int store;
+    private final int shardCount;
+    private final LogFiles files;
+    private @Nullable StoreState state;
+
+    public StoreStateMachine(int store, int shardCount, LogFiles files) {
+        if (shardCount > StoreState.MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException(
+                    "shardCount must be at most " + StoreState.MAX_SHARD_COUNT + ", got " + shardCount);
+        }
+        this.store = store;
+        this.shardCount = shardCount;
+        this.files = files;
+    }
+
+    /** Returns the current state. Restoring a snapshot, which never happens on a leader, replaces the object. */
+    public StoreState getState() {
+        if (state == null) {
+            throw new IllegalStateException("the state has not been restored");
+        }
+        return state;
+    }
+
+    public boolean hasState() {
+        return state != null;
+    }
+
+    @Override
+    public Result apply(long index, ByteString bytes) {
+        StoreCommand command = parseCommand(index, bytes);
+        StoreState current = getState();
+        current.advanceRetentionTime(command.getRetentionTimeMs());
+        return switch (command.getKindCase()) {
+            case ATTEMPT ->
+                new Evaluation(current, store, command.getAttempt(), command.getWallTimeMs()).applyAttempt();
+            case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
+            case MODE_CHANGE -> {
+                ModeChange change = command.getModeChange();
+                current.getSession(change.getShard())
+                        .changeMode(
+                                change.getEpoch(),
+                                ModeCodec.decodeMode(change.getTarget()),
+                                current.getLog().getPosition());
+                current.releaseChargesIfConnected();
+                yield Result.Applied.NO_DECISIONS;
+            }
+            case PROGRESS -> {
+                current.applyProgress(command.getProgress());
+                yield Result.Applied.NO_DECISIONS;
+            }
+            case KIND_NOT_SET ->
+                throw new IllegalStateException("the command at index " + index + " has no known kind");
+        };
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        return getState().captureSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(InputStream input) throws IOException {
+        discardState();
+        state = StoreState.readFrom(input, shardCount, files);
+    }
+
+    @Override
+    public void reset() throws IOException {
+        discardState();
+        state = StoreState.createEmpty(shardCount, files);
+    }
+
+    @Override
+    public void onSnapshotDurable() throws IOException {
+        getState().getLog().deleteOmittedFiles();
+    }
+
+    private void discardState() throws IOException {
+        if (state != null) {
+            state.getLog().closeLog();
+            state = null;
+        }
+    }
+
+    private static StoreCommand parseCommand(long index, ByteString bytes) {
+        StoreCommand command;
+        try {
+            command = StoreCommand.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the command at index " + index + " is malformed", e);
+        }
+        if (command.getFormatVersion() != COMMAND_FORMAT_VERSION) {
+            throw new IllegalStateException("the command at index " + index + " has format version "
+                    + command.getFormatVersion() + ", expected " + COMMAND_FORMAT_VERSION);
+        }
+        return command;
+    }
+}
