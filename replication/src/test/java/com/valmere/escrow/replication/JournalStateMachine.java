@@ -3,7 +3,6 @@ package com.valmere.escrow.replication;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Remembers the id of every command in memory, and appends the whole command to a state file. */
@@ -23,7 +23,7 @@ final class JournalStateMachine implements StateMachine<Integer> {
         void observeCommand(int position, long id);
     }
 
-    final LongArrayList ids = new LongArrayList();
+    final List<Long> ids = new ArrayList<>();
     private final Disk directory;
     private final Observer observer;
     private DiskFile file;
@@ -65,14 +65,14 @@ final class JournalStateMachine implements StateMachine<Integer> {
     public Snapshot captureSnapshot() {
         checkNoSnapshotIsOpen();
         isSnapshotOpen = true;
-        long[] capturedIds = ids.toLongArray();
+        List<Long> capturedIds = List.copyOf(ids);
         long capturedSizeBytes = fileSizeBytes;
         return new Snapshot() {
             @Override
             public void writeTo(OutputStream output) throws IOException {
                 DataOutputStream data = new DataOutputStream(output);
                 data.writeLong(capturedSizeBytes);
-                data.writeInt(capturedIds.length);
+                data.writeInt(capturedIds.size());
                 for (long id : capturedIds) {
                     data.writeLong(id);
                 }

@@ -97,7 +97,10 @@ class RandomFaultTest {
             case 6 -> simulator.getNetwork().cutOneWay((sender, _) -> sender.equals(member.getId()));
             case 7 -> member.getDisk().setFull(true);
             case 8 -> backups.put(member, member.getDisk().copy());
-            case 9 -> member.host.setMaxBackgroundDelayMs(random.nextInt(1, 200));
+            case 9 -> {
+                member.host.setMaxBackgroundDelayMs(random.nextInt(1, 200));
+                member.host.setSyncTimeMs(random.nextInt(3) * 20L);
+            }
             case 10, 11 -> damageDisk(member);
             case 12 -> {
                 if (member.host.isRunning()) {

@@ -111,6 +111,15 @@ public final class SimulatedDisk implements Disk {
         volume.schedulePowerLoss(operationCount, listener);
     }
 
+    /** Returns how many times a file has been synced. */
+    public long getSyncCount() {
+        return volume.getSyncCount();
+    }
+
+    void setSyncListener(Runnable listener) {
+        volume.setSyncListener(listener);
+    }
+
     void restorePower() {
         volume.restorePower();
     }

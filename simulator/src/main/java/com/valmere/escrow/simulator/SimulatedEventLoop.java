@@ -20,6 +20,8 @@ final class SimulatedEventLoop implements EventLoop {
     private boolean isDrainScheduled;
     private boolean isPaused;
     private boolean isStopped;
+    private boolean isInForegroundTask;
+    private long blockedUntilMs;
 
     SimulatedEventLoop(Simulator simulator, SimulatedHost host, RandomGenerator random) {
         this.simulator = simulator;
@@ -38,7 +40,7 @@ final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public long getMonotonicTimeMs() {
-        return clockOriginMs + simulator.getTimeMs();
+        return clockOriginMs + simulator.getTimeMs() + getBlockedTimeMs();
     }
 
     @Override
@@ -62,6 +64,7 @@ final class SimulatedEventLoop implements EventLoop {
         CompletableFuture<T> result = new CompletableFuture<>();
         runAfterBackgroundDelay(() -> {
             try {
+                isInForegroundTask = false;
                 T value = task.call();
                 runAfterBackgroundDelay(() -> result.complete(value));
             } catch (Exception e) {
@@ -88,6 +91,18 @@ final class SimulatedEventLoop implements EventLoop {
         readyTasks.clear();
     }
 
+    /** Makes the running task last {@code durationMs} longer: its clock jumps, and all that follows it waits. */
+    void blockTask(long durationMs) {
+        if (isInForegroundTask) {
+            blockedUntilMs = simulator.getTimeMs() + getBlockedTimeMs() + durationMs;
+        }
+    }
+
+    /** Returns how far the loop's last task reaches beyond the world's time. */
+    long getBlockedTimeMs() {
+        return Math.max(0, blockedUntilMs - simulator.getTimeMs());
+    }
+
     void pause() {
         isPaused = true;
     }
@@ -99,7 +114,7 @@ final class SimulatedEventLoop implements EventLoop {
 
     /** Like {@link #execute}, for a caller that is itself an event of the world: saves one event if the loop is idle. */
     void dispatch(Runnable task) {
-        if (isPaused || !readyTasks.isEmpty()) {
+        if (isPaused || !readyTasks.isEmpty() || getBlockedTimeMs() > 0) {
             execute(task);
         } else if (!isStopped) {
             runTask(task);
@@ -114,18 +129,23 @@ final class SimulatedEventLoop implements EventLoop {
     private void scheduleDrain() {
         if (!isDrainScheduled && !isPaused) {
             isDrainScheduled = true;
-            simulator.schedule(0, this::drainReadyTasks);
+            simulator.schedule(getBlockedTimeMs(), this::drainReadyTasks);
         }
     }
 
     private void drainReadyTasks() {
         isDrainScheduled = false;
         for (int count = readyTasks.size(); count > 0 && !isPaused && !isStopped; count--) {
+            if (getBlockedTimeMs() > 0) {
+                scheduleDrain();
+                return;
+            }
             runTask(readyTasks.remove());
         }
     }
 
     private void runTask(Runnable task) {
+        isInForegroundTask = true;
         try {
             task.run();
         } catch (RuntimeException | AssertionError e) {
@@ -143,7 +163,7 @@ final class SimulatedEventLoop implements EventLoop {
         }
 
         Timer start(long delayMs) {
-            simulator.schedule(delayMs, () -> dispatch(this));
+            simulator.schedule(getBlockedTimeMs() + delayMs, () -> dispatch(this));
             return this;
         }
 

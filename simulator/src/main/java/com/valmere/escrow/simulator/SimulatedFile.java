@@ -49,6 +49,7 @@ final class SimulatedFile implements DiskFile {
         checkOpen();
         volume.beginChange(false);
         content.sync();
+        volume.recordSync();
     }
 
     @Override

@@ -35,6 +35,14 @@ final class SimulatedProcess implements Network {
         if (payload.size() > MAX_MESSAGE_SIZE_BYTES) {
             throw new IllegalArgumentException(channel + " message of " + payload.size() + " bytes is too large");
         }
+        if (loop.getBlockedTimeMs() > 0) {
+            simulator.schedule(loop.getBlockedTimeMs(), () -> sendNow(recipient, channel, payload));
+        } else {
+            sendNow(recipient, channel, payload);
+        }
+    }
+
+    private void sendNow(NodeId recipient, Channel channel, ByteString payload) {
         if (loop.isStopped() || !channel.isAllowedBetween(id, recipient)) {
             return;
         }

@@ -45,6 +45,8 @@ final class Volume {
     private boolean isOffline;
     private int operationCountUntilPowerLoss;
     private Runnable powerLossListener = () -> {};
+    private long syncCount;
+    private Runnable syncListener = () -> {};
 
     Volume(long seed) {
         random = new SplittableRandom(seed);
@@ -107,6 +109,19 @@ final class Volume {
     void schedulePowerLoss(int operationCount, Runnable listener) {
         operationCountUntilPowerLoss = operationCount;
         powerLossListener = listener;
+    }
+
+    void recordSync() {
+        syncCount++;
+        syncListener.run();
+    }
+
+    long getSyncCount() {
+        return syncCount;
+    }
+
+    void setSyncListener(Runnable listener) {
+        syncListener = listener;
     }
 
     void restorePower() {

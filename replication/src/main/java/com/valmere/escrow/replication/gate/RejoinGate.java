@@ -59,7 +59,7 @@ public final class RejoinGate {
     private final Map<NodeId, PeerStatus> peerStatuses = new LinkedHashMap<>();
     private State state = State.OPEN;
     private boolean isLogLost;
-    private int closureCount;
+    private int pollingGeneration;
     private PeerStatus catchUpTarget = PeerStatus.getDefaultInstance();
 
     /** Opens the node's log, and decides whether it can be trusted. */
@@ -70,7 +70,7 @@ public final class RejoinGate {
         this.seals = new DiskSeals(context.disk(), context.id());
         this.log = openLog(context, settings, seals);
         this.rpc = new Rpc<>(context, Channel.REJOIN, PeerStatusRequest.parser(), PeerStatus.parser());
-        rpc.serve((peer, _) -> CompletableFuture.completedFuture(createStatus(peer)));
+        rpc.serve(this::serveStatus);
         isLogLost = log.getRecordNumber() == 0;
         if (!log.isOriginal() || !seals.isSealed()) {
             close(isLogLost ? "it has no log" : "its data directory is a copy, or was catching up");
@@ -112,6 +112,15 @@ public final class RejoinGate {
         }
     }
 
+    /** Followers exchange no Raft messages, so this is where one learns that the other has a new disk. */
+    private CompletableFuture<PeerStatus> serveStatus(NodeId peer, PeerStatusRequest request) {
+        if (state == State.OPEN && request.getRecordNumber() > log.getWitnessedNumber(peer)) {
+            log.witnessNumber(peer, request.getRecordNumber());
+            IoTask.runOrHalt(context.loop(), log::flush);
+        }
+        return CompletableFuture.completedFuture(createStatus(peer));
+    }
+
     private PeerStatus createStatus(NodeId peer) {
         PeerStatus.Disk untrustedDisk = isLogLost ? PeerStatus.Disk.DISK_LOST : PeerStatus.Disk.DISK_UNVERIFIED;
         return PeerStatus.newBuilder()
@@ -129,26 +138,32 @@ public final class RejoinGate {
         state = State.CLOSED;
         peerStatuses.clear();
         catchUpTarget = PeerStatus.getDefaultInstance();
-        closureCount++;
+        restartPolling();
+    }
+
+    private void restartPolling() {
+        pollingGeneration++;
         for (NodeId peer : context.id().getGroupMembers()) {
             if (!peer.equals(context.id())) {
-                pollPeer(peer, closureCount);
+                pollPeer(peer, pollingGeneration);
             }
         }
     }
 
-    /** Polls until the gate opens. Answers to calls from before the last closure are ignored. */
-    private void pollPeer(NodeId peer, int closure) {
-        if (state == State.OPEN || closure != closureCount) {
+    /** Polls until the gate opens. Answers to calls of an earlier generation are ignored. */
+    private void pollPeer(NodeId peer, int generation) {
+        if (state == State.OPEN || generation != pollingGeneration) {
             return;
         }
-        context.loop().schedule(settings.leaderTimeoutMs(), () -> pollPeer(peer, closure));
-        rpc.call(peer, PeerStatusRequest.getDefaultInstance(), 2 * settings.getMaxLeaderTimeoutMs())
-                .thenAccept(status -> {
-                    if (closure == closureCount) {
-                        IoTask.runOrHalt(context.loop(), () -> handleStatus(peer, status));
-                    }
-                });
+        context.loop().schedule(settings.leaderTimeoutMs(), () -> pollPeer(peer, generation));
+        PeerStatusRequest request = PeerStatusRequest.newBuilder()
+                .setRecordNumber(log.getRecordNumber())
+                .build();
+        rpc.call(peer, request, 2 * settings.getMaxLeaderTimeoutMs()).thenAccept(status -> {
+            if (generation == pollingGeneration) {
+                IoTask.runOrHalt(context.loop(), () -> handleStatus(peer, status));
+            }
+        });
     }
 
     private void handleStatus(NodeId peer, PeerStatus status) throws IOException {
@@ -183,6 +198,7 @@ public final class RejoinGate {
             log.setTermAndVote(highestTerm, context.id().replica());
             log.skipRecordNumbers(witnessedNumber);
             state = State.CATCHING_UP;
+            restartPolling();
             owner.handleGateChange();
         }
     }

@@ -168,7 +168,7 @@ public final class Consensus {
 
     /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
     public boolean isDiskSlow() {
-        long syncTimeMs = logAdapter.getSyncTimeMs();
+        long syncTimeMs = logAdapter.getMinSyncTimeMs();
         return syncTimeMs >= SLOW_SYNC_TIME_MS && appendSender.hasSuccessor(syncTimeMs / SLOW_SYNC_FACTOR);
     }
 
@@ -258,7 +258,7 @@ public final class Consensus {
         RaftEnvelope envelope = builder.setVersion(MessageCodec.VERSION)
                 .setRecordNumber(log.getRecordNumber())
                 .setWitnessedNumber(log.getWitnessedNumber(recipient))
-                .setSyncTimeMs((int) logAdapter.getSyncTimeMs())
+                .setSyncTimeMs((int) logAdapter.getMaxSyncTimeMs())
                 .setIsRejoining(!owner.mayVote())
                 .build();
         if (isReplicationMessage(envelope) || owner.mayVote()) {

@@ -16,7 +16,6 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleConsumer;
@@ -46,7 +45,8 @@ final class LogAdapter implements RaftStore {
     private final RaftLog log;
     private final DoubleConsumer syncDurations;
     private final long[] recentSyncTimesMs = new long[SYNC_SAMPLE_COUNT];
-    private long syncTimeMs;
+    private long minSyncTimeMs;
+    private long maxSyncTimeMs;
 
     LogAdapter(NodeContext context, RaftSettings settings, RaftLog log, DoubleConsumer syncDurations) {
         this.context = context;
@@ -93,8 +93,13 @@ final class LogAdapter implements RaftStore {
     }
 
     /** Returns the shortest of the last fsyncs, which is high only if the disk is persistently slow. */
-    long getSyncTimeMs() {
-        return syncTimeMs;
+    long getMinSyncTimeMs() {
+        return minSyncTimeMs;
+    }
+
+    /** Returns the longest of the last fsyncs, which is low only if the disk is reliably fast. */
+    long getMaxSyncTimeMs() {
+        return maxSyncTimeMs;
     }
 
     @Override
@@ -143,7 +148,12 @@ final class LogAdapter implements RaftStore {
     private void recordSyncTime(long durationMs) {
         syncDurations.accept(durationMs / 1000.0);
         recentSyncTimesMs[(int) (log.getRecordNumber() % SYNC_SAMPLE_COUNT)] = durationMs;
-        syncTimeMs = Arrays.stream(recentSyncTimesMs).min().orElseThrow();
+        minSyncTimeMs = durationMs;
+        maxSyncTimeMs = durationMs;
+        for (long timeMs : recentSyncTimesMs) {
+            minSyncTimeMs = Math.min(minSyncTimeMs, timeMs);
+            maxSyncTimeMs = Math.max(maxSyncTimeMs, timeMs);
+        }
     }
 
     // The members never change, and snapshots and compaction belong to the replica.

@@ -1,0 +1,183 @@
+package com.valmere.escrow.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.replication.TestGroup.Member;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.NodeHaltedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SnapshotTest {
+    private static final int SNAPSHOT_INTERVAL = 20;
+    private static final int LARGE_COMMAND_BYTES = 50_000;
+
+    private final TestGroup group = TestGroup.start(1, RaftSettings.STORE.withSnapshotInterval(SNAPSHOT_INTERVAL));
+    private final Member leader = group.awaitLeader();
+    private final Member follower = group.getOthers(leader).getFirst();
+    private long transferredBytes;
+
+    SnapshotTest() {
+        group.simulator.getNetwork().addFilter((_, _, channel, payload) -> {
+            transferredBytes += channel == Channel.SNAPSHOT ? payload.size() : 0;
+            return true;
+        });
+    }
+
+    @Test
+    void boundsTheLogAndRestartsFromTheSnapshot() {
+        commitSlowly(30 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+
+        assertThat(leader.getDisk().listAllPaths()).hasSizeLessThan(15);
+        group.members.forEach(member -> member.host.losePower());
+        leader.start();
+        assertThat(leader.stateMachine.ids.size()).isGreaterThanOrEqualTo(group.getCommandCount() - 1);
+    }
+
+    @Test
+    void transfersOnlyTheBlocksThatALaggingFollowerLacks() {
+        commitSlowly(100, LARGE_COMMAND_BYTES);
+        follower.host.crash();
+        group.simulator.runFor(5_000);
+        commitSlowly(4 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+
+        follower.start();
+        group.awaitConvergence();
+
+        assertThat(transferredBytes).isBetween(1L, 10L * LARGE_COMMAND_BYTES);
+    }
+
+    @Test
+    void finishesASlowTransferAlthoughNewerSnapshotsAreTaken() {
+        commitSlowly(200, LARGE_COMMAND_BYTES);
+        follower.host.crash();
+        follower.host.wipeDisk();
+        LinkConditions slowLink = LinkConditions.LOCAL.withBytesPerSecond(1_000_000);
+        group.simulator
+                .getNetwork()
+                .setConditions((_, recipient) -> recipient.equals(follower.getId()) ? slowLink : LinkConditions.LOCAL);
+        int initialCount = group.getCommandCount();
+
+        follower.start();
+        while (!follower.isReady() && group.getCommandCount() < 1_000) {
+            group.commitCommands(1);
+            group.simulator.runFor(50);
+        }
+
+        assertThat(follower.isReady()).isTrue();
+        assertThat(group.getCommandCount() - initialCount).isGreaterThan(5 * SNAPSHOT_INTERVAL);
+        assertThat(transferredBytes).isLessThan(210L * LARGE_COMMAND_BYTES);
+        group.awaitConvergence();
+    }
+
+    @Test
+    void survivesAPowerLossAtEveryStepOfAnInstall() {
+
+        commitSlowly(5, TestGroup.COMMAND_SIZE_BYTES);
+        boolean wasInterrupted = true;
+        for (int operationCount = 1; wasInterrupted; operationCount++) {
+            follower.host.crash();
+            group.simulator.runFor(2_000);
+            commitSlowly(3 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+            follower.start();
+            follower.host.losePowerAtDiskOperation(operationCount);
+            group.simulator.runUntil(() -> follower.isReady() || !follower.host.isRunning());
+            wasInterrupted = !follower.isReady();
+
+            follower.host.losePower();
+            follower.start();
+            assertThat(follower.stateMachine.ids)
+                    .as("the state that was restored without a peer")
+                    .isNotEmpty();
+            group.awaitConvergence();
+        }
+        assertThat(transferredBytes).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"snapshot, .zst", "snapshot, manifest", "state, journal"})
+    void repairsAFlippedBitFromTheOnlyRunningPeer(String directory, String suffix) throws IOException {
+        commitSlowly(3 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+        follower.host.crash();
+        leader.host.crash();
+        follower.getDisk().flipBit(follower.findFile(directory, suffix), 100);
+
+        follower.start();
+        group.simulator.runFor(1_000);
+
+        group.commitCommands(1);
+        group.awaitConvergence();
+        assertThat(transferredBytes).isPositive();
+    }
+
+    @Test
+    void doesNotSpreadTheLeadersDamagedFile() throws IOException {
+        commitSlowly(3 * SNAPSHOT_INTERVAL, LARGE_COMMAND_BYTES);
+        leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+        follower.host.crash();
+        follower.host.wipeDisk();
+
+        follower.start();
+
+        group.awaitConvergence();
+    }
+
+    @Test
+    void replacesTheStateThatAStateMachineReportsAsCorrupt() throws IOException {
+        group.commitCommands(3);
+        leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+
+        leader.replica.reportCorruption(new CorruptStateException("the journal fails its checksum"));
+        group.simulator.runUntil(() -> !leader.isReady());
+
+        assertThat(leader.replica.isLeader()).isFalse();
+        group.awaitConvergence();
+    }
+
+    @Test
+    void sendsASnapshotInsteadOfADamagedLogEntry() throws IOException {
+        TestGroup longLogGroup = TestGroup.start(2, RaftSettings.STORE);
+        Member source = longLogGroup.awaitLeader();
+        Member lagging = longLogGroup.getOthers(source).getFirst();
+        lagging.host.crash();
+        longLogGroup.commitCommands(30, LARGE_COMMAND_BYTES);
+        source.getDisk().flipBit(source.findFile("raft-log", ".log"), 10_000 * Byte.SIZE);
+
+        lagging.start();
+
+        longLogGroup.awaitConvergence();
+        assertThat(lagging.findFile("snapshot", ".zst")).isNotEmpty();
+    }
+
+    @Test
+    void haltsOnAFullDiskAndResumesWhenThereIsSpace() {
+        List<NodeHaltedException> halts = new ArrayList<>();
+        group.simulator.setHaltListener(halts::add);
+        follower.getDisk().setFull(true);
+
+        commitSlowly(2 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+
+        assertThat(halts)
+                .singleElement()
+                .satisfies(halt -> assertThat(halt)
+                        .hasCauseInstanceOf(UncheckedIOException.class)
+                        .hasRootCauseMessage("No space left on device"));
+        follower.getDisk().setFull(false);
+        follower.start();
+        group.awaitConvergence();
+    }
+
+    /** Leaves time for the background writes. */
+    private void commitSlowly(int count, int sizeBytes) {
+        for (int i = 0; i < count; i++) {
+            group.commitCommands(1, sizeBytes);
+            group.simulator.runFor(5);
+        }
+    }
+}
