@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             HostCommand.class,
             NodeCommand.class,
             CredentialsCommand.class,
+            MetricsTargetsCommand.class,
             CommandLine.HelpCommand.class,
         },
         footer = {"  escrow demo", "  escrow cluster up --dir /tmp/chain", "  escrow import --help"})

@@ -29,9 +29,18 @@ public final class NodeCommandLine {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(COMMON_OPTIONS);
         command.addAll(role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS);
+        command.addAll(readUserOptions(role));
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.add(NodeMain.class.getName());
         command.add(configFile.toAbsolutePath().toString());
         return command;
+    }
+
+    /** Reads ESCROW_STORE_JAVA_OPTIONS or ESCROW_HUB_JAVA_OPTIONS. They come last, and so override the defaults. */
+    private static List<String> readUserOptions(NodeId.Role role) {
+        String options = System.getenv()
+                .getOrDefault("ESCROW_" + role + "_JAVA_OPTIONS", "")
+                .strip();
+        return options.isEmpty() ? List.of() : List.of(options.split("\\s+"));
     }
 }

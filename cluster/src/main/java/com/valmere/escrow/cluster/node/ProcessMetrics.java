@@ -5,7 +5,6 @@ import com.valmere.escrow.runtime.Metrics;
 import com.valmere.escrow.runtime.Node;
 import java.io.File;
 import java.time.Instant;
-import java.util.Locale;
 
 /** The gauges of the process itself. They avoid JMX, which would cost each store process memory and start time. */
 final class ProcessMetrics {
@@ -16,15 +15,7 @@ final class ProcessMetrics {
         File dataDirectory = new File(config.dataDirectory());
         Runtime runtime = Runtime.getRuntime();
         metrics.registerGauge(
-                "escrow_node_ready",
-                "1 if the node has caught up and may vote. The group is its store or its shard.",
-                () -> node.isReady() ? 1 : 0,
-                "node",
-                config.id().toString(),
-                "role",
-                config.id().role().name().toLowerCase(Locale.ROOT),
-                "group",
-                String.valueOf(config.id().group()));
+                "escrow_node_ready", "1 if the node has caught up and may vote.", () -> node.isReady() ? 1 : 0);
         metrics.registerGauge(
                 "process_start_time_seconds", "Unix time at which the node started.", () -> startTimeSeconds);
         metrics.registerGauge(

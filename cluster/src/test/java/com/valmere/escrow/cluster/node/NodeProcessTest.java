@@ -77,7 +77,7 @@ class NodeProcessTest {
         assertThat(sendGet("/openapi.yaml", "").body()).contains("openapi: 3.1");
         assertThat(sendGet("/metrics", "").statusCode()).isEqualTo(401);
         assertThat(sendGet("/metrics", token).body())
-                .contains("escrow_node_ready{group=\"1\",node=\"hub-1-1\",role=\"hub\"} 1")
+                .contains("escrow_node_ready 1")
                 .contains("escrow_http_responses_total{status=\"401\"} 1");
     }
 

@@ -1,0 +1,57 @@
+# Run with: promtool test rules deploy/prometheus/alerts-test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: one lost node alerts, and an unreachable store does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="escrow", role="store", group="1", node="store-1-1"}', values: 0x10}
+      - {series: 'up{job="escrow", role="store", group="1", node="store-1-2"}', values: 1x10}
+      - {series: 'up{job="escrow", role="store", group="2", node="store-2-1"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: EscrowNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: escrow, role: store, group: "1", node: store-1-1}
+            exp_annotations: {summary: "store-1-1 is down, and its group has no redundancy."}
+
+  - name: a shard without a leader alerts, even if none of its nodes can be scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="escrow", role="hub", group="1"}', values: 1x10}
+      - {series: 'escrow_raft_leader{role="hub", group="1"}', values: 1x10}
+      - {series: 'up{job="escrow", role="hub", group="2"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: EscrowShardWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: "2"}
+            exp_annotations: {summary: "Shard 2 has no leader, so every store is limited to its slices."}
+
+  - name: partitioned stores are counted at the shard's leader, not at a stale follower
+    interval: 1m
+    input_series:
+      - {series: 'escrow_raft_leader{instance="leader"}', values: 1x20}
+      - {series: 'escrow_raft_leader{instance="follower"}', values: 0x20}
+      - {series: 'escrow_hub_sessions{instance="leader", mode="partitioned"}', values: 3x20}
+      - {series: 'escrow_hub_sessions{instance="follower", mode="partitioned"}', values: 300x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: EscrowStoresPartitioned}
+      - eval_time: 17m
+        alertname: EscrowStoresPartitioned
+        exp_alerts:
+          - exp_labels: {severity: warning, mode: partitioned}
+            exp_annotations: {summary: "3 stores are cut off."}
+
+  - name: refusals for lack of stock are not failures
+    interval: 1m
+    input_series:
+      - {series: 'escrow_http_responses_total{role="store", group="1", status="409"}', values: 0+100x20}
+      - {series: 'escrow_http_responses_total{role="store", group="2", status="201"}', values: 0+100x20}
+      - {series: 'escrow_http_responses_total{role="store", group="2", status="503"}', values: 0+10x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: EscrowRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, role: store, group: "2"}
+            exp_annotations: {summary: "The store group 2 answers over 5% of requests with 429 or 5xx."}

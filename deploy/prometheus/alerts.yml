@@ -1,0 +1,145 @@
+# Alert rules for the scrape job "escrow". docs/monitoring.md says what to do about each.
+groups:
+  - name: escrow-nodes
+    rules:
+      # A cut store cannot be scraped, so a whole unreachable store is left to EscrowStoresPartitioned.
+      - alert: EscrowNodeDown
+        expr: >
+          up{job="escrow"} == 0
+          and on (role, group) max by (role, group) (up{job="escrow"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is down, and its group has no redundancy."
+
+      - alert: EscrowNodeNotReady
+        expr: escrow_node_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} runs, but has not caught up and does not vote."
+
+      - alert: EscrowNodeRestarting
+        expr: changes(process_start_time_seconds{job="escrow"}[30m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} restarted {{ $value }} times in 30 minutes."
+
+      - alert: EscrowDiskAlmostFull
+        expr: escrow_disk_free_bytes / escrow_disk_size_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} has less than 10% free."
+
+      - alert: EscrowDiskSlow
+        expr: histogram_quantile(0.99, rate(escrow_raft_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 fsync of {{ $labels.node }} exceeds 50 ms."
+
+      - alert: EscrowHeapAlmostFull
+        expr: min_over_time(escrow_heap_used_bytes[10m]) / escrow_heap_max_bytes > 0.85
+        labels: {severity: warning}
+        annotations:
+          summary: "The heap of {{ $labels.node }} stayed above 85% of its limit for 10 minutes."
+
+  - name: escrow-consensus
+    rules:
+      - alert: EscrowStoreWithoutLeader
+        expr: max by (group) (escrow_raft_leader{role="store"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Store {{ $labels.group }} has no leader, and cannot sell."
+
+      - alert: EscrowShardWithoutLeader
+        expr: >
+          group by (group) (up{job="escrow", role="hub"})
+          unless on (group) escrow_raft_leader{role="hub"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.group }} has no leader, so every store is limited to its slices."
+
+      - alert: EscrowFrequentElections
+        expr: max by (role, group) (delta(escrow_raft_term[15m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} group {{ $labels.group }} had more than 10 elections in 15 minutes."
+
+  - name: escrow-sales
+    rules:
+      - alert: EscrowSalesSlow
+        expr: >
+          histogram_quantile(0.99, sum by (group, le)
+          (rate(escrow_http_request_duration_seconds_bucket{path="/v1/sales"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 wait for a sale at store {{ $labels.group }} exceeds 50 ms."
+
+      - alert: EscrowRequestsFailing
+        expr: >
+          sum by (role, group) (rate(escrow_http_responses_total{status=~"429|5.."}[5m]))
+          / sum by (role, group) (rate(escrow_http_responses_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.role }} group {{ $labels.group }} answers over 5% of requests with 429 or 5xx."
+
+  - name: escrow-ledger
+    rules:
+      - record: escrow:leader_sessions:max
+        expr: max by (mode) (escrow_hub_sessions and on (instance) escrow_raft_leader == 1)
+
+      - alert: EscrowStoresPartitioned
+        expr: escrow:leader_sessions:max{mode="partitioned"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stores are cut off."
+
+      - alert: EscrowRecoverySlow
+        expr: max by (group) (escrow_store_mode{mode="recovery"} and on (instance) escrow_raft_leader == 1) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.group }} has been in recovery for 5 minutes."
+
+      - alert: EscrowExternalActionsStuck
+        expr: min_over_time(escrow_hub_pending_external_actions[30m]) > 0 and on (instance) escrow_raft_leader == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The outbox of shard {{ $labels.group }} has not been empty for 30 minutes."
+
+      - alert: EscrowArchiveCorrupted
+        expr: escrow_archive_corrupted_files > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has history files that no other hub has repaired."
+
+  - name: escrow-access
+    rules:
+      - alert: EscrowCertificateExpiring
+        expr: min(escrow_certificate_expiry_time_seconds) - time() < 90 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A node's certificate expires in less than 90 days."
+
+      - alert: EscrowCredentialsInvalid
+        expr: escrow_credentials_current == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} cannot load its credentials file, and would not start again."
+
+      - alert: EscrowPeerRejected
+        expr: rate(escrow_peer_rejected_connections_total[5m]) > 0 or rate(escrow_peer_rejected_messages_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps rejecting a peer's certificate or messages."
