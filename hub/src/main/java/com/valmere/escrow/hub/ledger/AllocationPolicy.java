@@ -81,7 +81,8 @@ final class AllocationPolicy {
 
     /** Returns how much of a partitioned store's slice may be granted again, once the reclaim delay has passed. */
     long getReclaimable(Escrow escrow, Session session, ReclaimPolicy reclaimPolicy) {
-        long held = escrow.getHeld(session);
+        // A blocked item is never backordered.
+        long held = escrow.hasFlag(Escrow.Flag.BLOCKED) ? 0 : escrow.getHeld(session);
         return switch (reclaimPolicy) {
             case RECLAIM_POLICY_FULL -> held;
             case RECLAIM_POLICY_FORECAST -> Math.max(0, held - forecastSales(escrow, session));

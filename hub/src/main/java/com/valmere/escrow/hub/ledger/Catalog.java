@@ -111,13 +111,10 @@ final class Catalog {
         return page;
     }
 
-    boolean isBlocked(long key) {
-        return blockedKeys.contains(key);
-    }
-
     void setBlocked(Item item, boolean isBlocked) {
         boolean hasChanged = isBlocked ? blockedKeys.add(item.getKey()) : blockedKeys.remove(item.getKey());
         if (hasChanged) {
+            item.setFlag(Escrow.Flag.BLOCKED, isBlocked);
             hasEverBlocked = true;
             sessions.getGrantees().forEach(this::sendBlockedItems);
         }

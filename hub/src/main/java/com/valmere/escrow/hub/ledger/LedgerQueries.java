@@ -199,7 +199,7 @@ final class LedgerQueries {
                 .setHeld(item.getTotalHeld())
                 .setCompensated(item.getCompensated())
                 .setOversellLimit(item.getOversellLimit())
-                .setBlocked(shard.catalog.isBlocked(item.getKey()))
+                .setBlocked(item.hasFlag(Escrow.Flag.BLOCKED))
                 .setImported(item.getImported())
                 .setAdjusted(item.getAdjusted()));
     }

@@ -24,7 +24,6 @@ record ReportMerger(
         Sessions sessions,
         SessionCommands sessionCommands,
         Accounts accounts,
-        Catalog catalog,
         Grants grants,
         Borrows borrows,
         Settlement settlement,
@@ -152,7 +151,7 @@ record ReportMerger(
     private void addBorrow(Session session, Borrow borrow) {
         workCounts.borrowCount++;
         Escrow escrow = table.find(borrow.getKey());
-        if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED) || catalog.isBlocked(borrow.getKey())) {
+        if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
             session.getDirectives().addDenial(borrow.getKey(), 0);
         } else if (borrow.getQuantity() > 0) {
             borrows.add(borrow.getKey(), session, borrow.getQuantity());

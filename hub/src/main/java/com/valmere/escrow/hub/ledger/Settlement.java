@@ -130,7 +130,7 @@ final class Settlement {
             compensation
                     .setSku(catalog.getLabel(item).getSku())
                     .setAction(
-                            catalog.isBlocked(item.getKey())
+                            item.hasFlag(Escrow.Flag.BLOCKED)
                                     ? Compensation.Action.ACTION_REFUND
                                     : Compensation.Action.ACTION_BACKORDER);
         }

@@ -45,7 +45,6 @@ final class Shard {
                 sessions,
                 sessionCommands,
                 accounts,
-                catalog,
                 grants,
                 borrows,
                 settlement,

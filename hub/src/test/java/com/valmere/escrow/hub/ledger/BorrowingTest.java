@@ -114,6 +114,17 @@ class BorrowingTest {
     }
 
     @Test
+    void aBlockedItemCanBeBorrowedForAWriteOffButIsNeverReclaimed() {
+        long key = chain.addEvenlySplitItem(30);
+        chain.cut(third);
+        chain.apply(LedgerCommand.newBuilder()
+                .setPutItem(PutItem.newBuilder().setSku("item-0").setBlocked(true)));
+
+        assertThat(chain.sell(first, key, 21)).isFalse();
+        assertThat(chain.sell(first, key, 20)).isTrue();
+    }
+
+    @Test
     void aGiftCardIsNeverReclaimed() {
         long key = Keys.ofGiftCard("code");
         first.logIntent(key, 100);

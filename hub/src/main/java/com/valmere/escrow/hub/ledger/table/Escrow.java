@@ -33,7 +33,9 @@ public sealed class Escrow permits Item {
         /** The key is in the shard's set of watched keys. */
         WATCHED(4),
         /** An operator split the item evenly, so only a borrow recalls its slices. */
-        PINNED(8);
+        PINNED(8),
+        /** A product recall: stores do not sell the item, but may borrow it to write it off. */
+        BLOCKED(16);
 
         private final int bit;
 
