@@ -43,6 +43,8 @@ final class FetchWindow {
     private long inFlightBytes;
     private long minRoundTripMs = Long.MAX_VALUE;
     private long lastRoundTripMs;
+    /** The window doubles each round trip, until a queue forms. */
+    private boolean isSlowStart = true;
 
     FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source) {
         this.loop = loop;
@@ -78,7 +80,9 @@ final class FetchWindow {
                     long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;
                     if (failure == null) {
                         adjustWindow(
-                                flightSizeBytes, elapsedMs - response.getChunk().getServiceTimeMs());
+                                request.expectedSizeBytes(),
+                                flightSizeBytes,
+                                elapsedMs - response.getChunk().getServiceTimeMs());
                         request.result().complete(response.getChunk());
                     } else {
                         if (elapsedMs >= timeoutMs) {
@@ -91,17 +95,17 @@ final class FetchWindow {
     }
 
     /** The link delivered {@code flightSizeBytes} within {@code roundTripMs}. */
-    private void adjustWindow(long flightSizeBytes, long roundTripMs) {
+    private void adjustWindow(int sizeBytes, long flightSizeBytes, long roundTripMs) {
         lastRoundTripMs = Math.max(1, roundTripMs);
         minRoundTripMs = Math.min(minRoundTripMs, lastRoundTripMs);
-        long targetDelayMs = Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
-        long targetRoundTripMs = minRoundTripMs + targetDelayMs;
-        // Without any queue the link's rate is still unknown, so the window probes for it.
-        long idealBytes = lastRoundTripMs - minRoundTripMs < targetDelayMs / 8
-                ? flightSizeBytes * 3 / 2
-                : flightSizeBytes * targetRoundTripMs / lastRoundTripMs;
+        long targetRoundTripMs = minRoundTripMs + Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
+        long idealBytes = flightSizeBytes * targetRoundTripMs / lastRoundTripMs;
+        isSlowStart &= lastRoundTripMs <= (minRoundTripMs + targetRoundTripMs) / 2;
         if (lastRoundTripMs <= targetRoundTripMs) {
-            windowBytes = Math.clamp(idealBytes, windowBytes, MAX_WINDOW_BYTES);
+            // A window that was not filled has not been tested, so it grows to twice its use at most.
+            long grownBytes = Math.min(
+                    isSlowStart ? windowBytes + sizeBytes : idealBytes, 2 * Math.max(flightSizeBytes, inFlightBytes));
+            windowBytes = Math.clamp(grownBytes, windowBytes, MAX_WINDOW_BYTES);
         } else if (idealBytes < windowBytes) {
             // One late response moves the window a quarter of the way, so that a single pause does not close it.
             windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - (windowBytes - idealBytes) / 4);
@@ -112,6 +116,7 @@ final class FetchWindow {
     private void resetAfterTimeout() {
         windowBytes = MIN_WINDOW_BYTES;
         minRoundTripMs = Long.MAX_VALUE;
+        isSlowStart = true;
         List<Request> queuedRequests = new ArrayList<>(firstChunkRequests);
         queuedRequests.addAll(otherRequests);
         firstChunkRequests.clear();

@@ -1,0 +1,243 @@
+package com.valmere.escrow.simulation.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import com.valmere.escrow.simulator.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchiveReplicationTest {
+    private static final long COMPACTION_WAIT_MS = 130_000;
+    private static final LinkConditions SLOW_LINK =
+            LinkConditions.LOCAL.withRoundTripMs(600).withBytesPerSecond(375_000);
+
+    private ArchiveCluster cluster = new ArchiveCluster(1, 2);
+
+    @Test
+    void confirmsAPositionOnlyWhenTwoHubsHaveIt() {
+        SimulatedNetwork.Cut cut = getNetwork().isolate(node -> node.role() == NodeId.Role.HUB && node.replica() > 1);
+        cluster.getLog(1).appendEvents(25);
+        cluster.simulator.runFor(20_000);
+        assertThat(cluster.getArchivedPosition(1, 1)).isEqualTo(25);
+        assertThat(cluster.confirmedPositions[1]).isZero();
+
+        cut.heal();
+
+        cluster.simulator.runUntil(() -> cluster.confirmedPositions[1] == 25, 3_000);
+    }
+
+    @Test
+    void archivesASaleAtEveryHubWithinTwoSeconds() {
+        cluster.getLog(1).appendEvents(1);
+        cluster.simulator.runFor(1_500);
+
+        IntStream.rangeClosed(1, 3)
+                .forEach(hub -> assertThat(cluster.getArchivedPosition(hub, 1)).isEqualTo(1));
+    }
+
+    @Test
+    void compactsHistoryThatArrivesASecondAtATime() {
+        for (int second = 0; second < 300; second++) {
+            cluster.getLog(1).appendEvents(3);
+            cluster.simulator.runFor(1_000);
+        }
+        cluster.simulator.runFor(COMPACTION_WAIT_MS);
+
+        assertThat(cluster.getArchiveHost(2, 1).getDisk().listAllPaths())
+                .singleElement()
+                .asString()
+                .endsWith("1-0.block");
+        cluster.assertCompleteHistory(2, 1);
+    }
+
+    @Test
+    void fillsASlowLinkWithoutBuildingAQueue() throws IOException {
+        getNetwork()
+                .setConditions(
+                        (sender, recipient) -> isStoreLink(sender, recipient) ? SLOW_LINK : LinkConditions.LOCAL);
+        Simulator simulator = cluster.simulator;
+        long[] sentBytes = {0};
+        long[] drainTimeMs = {0};
+        long[] maxQueueDelayMs = {0};
+        getNetwork().addFilter((sender, _, channel, payload) -> {
+            if (sender.role() == NodeId.Role.STORE && channel == Channel.ARCHIVE) {
+                sentBytes[0] += payload.size();
+                    System.out.println(
+                drainTimeMs[0] = Math.max(drainTimeMs[0], simulator.getTimeMs()) + payload.size() / 375;
+                maxQueueDelayMs[0] = Math.max(maxQueueDelayMs[0], drainTimeMs[0] - simulator.getTimeMs());
+            }
+            return true;
+        });
+        cluster.getLog(1).appendEvents(900_000);
+
+        simulator.runUntil(() -> cluster.confirmedPositions[1] == 900_000, 120_000);
+
+        long storedBytes = sumBlockFileSizes(cluster.getArchiveHost(1, 1).getDisk());
+        System.out.println(
+                "MEASURE " + sentBytes[0] + " " + storedBytes + " " + simulator.getTimeMs() + " " + maxQueueDelayMs[0]);
+        assertThat(sentBytes[0]).isLessThan(storedBytes * 105 / 100);
+        assertThat(sentBytes[0] * 1_000 / simulator.getTimeMs()).isGreaterThan(375_000 * 9 / 10);
+        assertThat(maxQueueDelayMs[0]).isLessThan(300);
+    }
+
+    @Test
+    void finishesOverALinkThatIsNeverUpLongEnoughForOneBlock() {
+        getNetwork()
+                .setConditions((sender, recipient) -> isStoreLink(sender, recipient)
+                        ? SLOW_LINK.withRoundTripMs(20).withBytesPerSecond(100_000)
+                        : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(80_000);
+
+        for (int flap = 0; flap < 40 && cluster.confirmedPositions[1] < 80_000; flap++) {
+            cluster.simulator.runFor(3_000);
+            SimulatedNetwork.Cut cut = getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
+            cluster.simulator.runFor(4_000);
+            cut.heal();
+        }
+
+        assertThat(cluster.confirmedPositions[1]).isEqualTo(80_000);
+    }
+
+    @Test
+    void refillsAnEmptyNodeAndAnOldNodeFromAPeer() {
+        cluster.getLog(1).appendEvents(10_000);
+        cluster.awaitAllHubs(1);
+        SimulatedDisk oldDisk = cluster.getArchiveHost(3, 1).getDisk().copy();
+        cluster.getLog(1).appendEvents(50_000);
+        cluster.awaitAllHubs(1);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+
+        restartArchive(cluster.getArchiveHost(1, 1), new SimulatedDisk(1));
+        restartArchive(cluster.getArchiveHost(3, 1), oldDisk);
+
+        cluster.awaitAllHubs(1);
+        cluster.assertCompleteHistory(1, 1);
+        cluster.assertCompleteHistory(3, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/1-0.block:100", "/1-0.block:80000", "/1-36408.block:100", "/1-36408.block:80000"})
+    void repairsAFlippedBitFromAPeer(String fileAndBit) throws IOException {
+        cluster.getLog(1).appendEvents(40_000);
+        cluster.simulator.runFor(COMPACTION_WAIT_MS);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        SimulatedHost host = cluster.getArchiveHost(1, 1);
+        String[] parts = fileAndBit.split(":", 2);
+        SimulatedDisk disk = host.getDisk().copy();
+        String path = disk.listAllPaths().stream()
+                .filter(name -> name.endsWith(parts[0]))
+                .findAny()
+                .orElseThrow();
+        disk.flipBit(path, Long.parseLong(parts[1]));
+
+        restartArchive(host, disk);
+        cluster.simulator.runFor(10_000);
+
+        cluster.getArchiveHost(2, 1).crash();
+        cluster.getArchiveHost(3, 1).crash();
+        cluster.assertCompleteHistory(1, 1);
+    }
+
+    @Test
+    void resumesAfterAFullDisk() {
+        cluster.getArchiveHost(1, 1).getDisk().setFull(true);
+        cluster.getLog(1).appendEvents(100);
+        cluster.simulator.runFor(5_000);
+        assertThat(cluster.confirmedPositions[1]).isZero();
+
+        cluster.getArchiveHost(1, 1).getDisk().setFull(false);
+
+        cluster.awaitAllHubs(1);
+        cluster.assertCompleteHistory(1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void storesEachOperationOnceWithTwoUploadersAndRandomFaults(long seed) {
+        cluster = new ArchiveCluster(seed, 1);
+        cluster.startUploader(NodeId.ofStore(1, 2), 2);
+        getNetwork().setConditions(LinkConditions.LOCAL.withRoundTripMs(20).withFaults(0.01, 300));
+        RandomGenerator random = cluster.simulator.createRandom();
+        for (int step = 0; step < 200; step++) {
+            cluster.getLog(1).appendEvents(step == 100 ? 40_000 : random.nextInt(50));
+            SimulatedHost host = cluster.getArchiveHost(1 + random.nextInt(3), 1);
+            switch (random.nextInt(12)) {
+                case 0 -> getNetwork().isolate(host.getId()::equals);
+                case 1, 2 -> getNetwork().healAll();
+                case 3 -> host.losePowerAtDiskOperation(1 + random.nextInt(6));
+                case 4 -> host.crash();
+                default -> {}
+            }
+            cluster.simulator.runFor(random.nextInt(5_000));
+            startStoppedArchives();
+        }
+        getNetwork().healAll();
+        getNetwork().setConditions(LinkConditions.LOCAL);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        cluster.simulator.getHost(NodeId.ofStore(1, 2)).crash();
+        getNetwork().cutOneWay((sender, recipient) -> !sender.equals(recipient));
+        IntStream.rangeClosed(1, 3)
+                .forEach(hub -> cluster.getArchiveHost(hub, 1).losePower());
+        startStoppedArchives();
+        assertThat(IntStream.rangeClosed(1, 3)
+                        .filter(hub -> cluster.getArchivedPosition(hub, 1) >= cluster.confirmedPositions[1]))
+                .hasSizeGreaterThanOrEqualTo(2);
+
+        getNetwork().healAll();
+        cluster.startUploader(NodeId.ofStore(1, 1), 3);
+        for (int second = 0; second < 200; second++) {
+            cluster.simulator.runFor(1_000);
+            startStoppedArchives();
+        }
+        cluster.awaitAllHubs(1);
+        IntStream.rangeClosed(1, 3).forEach(hub -> cluster.assertCompleteHistory(hub, 1));
+    }
+
+    private void startStoppedArchives() {
+        for (NodeId node : cluster.getArchiveHost(1, 1).getId().getGroupMembers()) {
+            SimulatedHost host = cluster.simulator.getHost(node);
+            while (!host.isRunning()) {
+                try {
+                    cluster.startArchive(node);
+                } catch (UncheckedIOException e) {
+                    assertThat(host.isRunning())
+                            .as("a start fails only by a power loss, not by %s", e)
+                            .isFalse();
+                }
+            }
+        }
+    }
+
+    private void restartArchive(SimulatedHost host, SimulatedDisk disk) {
+        host.crash();
+        host.replaceDisk(disk);
+        cluster.startArchive(host.getId());
+    }
+
+    private SimulatedNetwork getNetwork() {
+        return cluster.simulator.getNetwork();
+    }
+
+    private static boolean isStoreLink(NodeId sender, NodeId recipient) {
+        return sender.role() != recipient.role();
+    }
+
+    private static long sumBlockFileSizes(SimulatedDisk disk) throws IOException {
+        long sizeBytes = 0;
+        for (String path : disk.listAllPaths()) {
+            sizeBytes += disk.getSizeBytes(path);
+        }
+        return sizeBytes;
+    }
+}
