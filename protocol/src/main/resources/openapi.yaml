@@ -503,6 +503,56 @@ paths:
                 properties:
                   external_actions: {type: array, items: {$ref: '#/components/schemas/ExternalAction'}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/audits/{id}:
+    put:
+      tags: [hub]
+      operationId: putAudit
+      summary: Start an audit of every hub, or wait up to 10 s for the one with this id
+      description: Needs the admin token. An id is known only to the node that started it, and for a minute after it ends.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - name: delay_ms
+          in: query
+          description: The time between freezing the ledger and summing the history.
+          schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+      responses:
+        '200':
+          description: The audit is over.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [is_running, hubs]
+                properties:
+                  is_running: {const: false}
+                  hubs:
+                    type: array
+                    items:
+                      type: object
+                      required: [hub, error, operation_count, difference_count, differences, slices]
+                      properties:
+                        hub: {type: integer}
+                        error: {type: [string, 'null'], description: Why the hub could not be audited.}
+                        operation_count: {type: integer}
+                        item_count: {type: integer}
+                        account_count: {type: integer}
+                        gift_card_count: {type: integer}
+                        pending_gift_card_count: {type: integer, description: Cards whose issue is not archived yet.}
+                        difference_count: {type: integer}
+                        differences:
+                          type: array
+                          description: At most 50 a shard.
+                          items:
+                            type: object
+                            properties:
+                              kind: {enum: [item, account, gift_card]}
+                              name: {type: string}
+                              field: {enum: [balance, sold]}
+                              ledger_value: {type: [integer, 'null']}
+                              history_value: {type: integer}
+                        slices: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
+        '202': {description: The audit is still running. Repeat the request at the same node.}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/discrepancies:
     get:
       tags: [hub]
@@ -661,6 +711,16 @@ components:
       description: '`7` and `"7"` are the same till. Responses give it as text.'
     Mode: {enum: [connected, partitioned, recovery]}
     Unit: {enum: [each, gram]}
+    SliceDigest:
+      type: object
+      description: A fingerprint of one store's slices of one shard's keys, at one position and directive.
+      required: [store, shard, position, applied_directive, digest]
+      properties:
+        store: {type: integer}
+        shard: {type: integer}
+        position: {type: integer}
+        applied_directive: {type: integer}
+        digest: {type: integer, format: int64}
     CompleteThrough:
       $ref: '#/components/schemas/Count'
       description: The store's position up to which this response is complete.

@@ -61,6 +61,11 @@ final class HubOptions {
                 readToken()));
     }
 
+    @Nullable
+    Path getDirectory() {
+        return directory;
+    }
+
     private String readToken() throws IOException {
         String text = token != null ? token : System.getenv(TOKEN_VARIABLE);
         text = tokenFile == null ? text : Files.readString(tokenFile);

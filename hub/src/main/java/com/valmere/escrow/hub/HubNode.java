@@ -51,7 +51,7 @@ public final class HubNode implements Node {
         LedgerServer server =
                 new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
-        this.archive = ArchiveService.start(context, router);
+        this.archive = ArchiveService.start(context, router, ledger::captureLedger);
 
         Gateway.start(context, leaders, router);
         Outbox.start(context, ledger, replica, submitter, settings);

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.archive;
 
 import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.runtime.Channel;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One hub node's part of the archive: the history of the stores whose home shard is the node's, and the history API
@@ -22,8 +24,11 @@ public final class ArchiveService {
     private final ArchiveStorage storage;
     private final HistoryClient client;
     private final HistoryReader reader;
+    private final AuditWorker auditWorker;
+    private final AuditEndpoint auditEndpoint;
 
-    private ArchiveService(NodeContext context, LedgerClient ledger) throws IOException {
+    private ArchiveService(NodeContext context, LedgerClient ledger, Supplier<LedgerView> ledgerCapture)
+            throws IOException {
         storage = new ArchiveStorage(context);
         SourceDirectory sources = new SourceDirectory();
         ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources);
@@ -34,13 +39,19 @@ public final class ArchiveService {
         client = new HistoryClient(context, rpc);
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
+        auditWorker = new AuditWorker(context, ledger, ledgerCapture, storage, client);
+        auditEndpoint = new AuditEndpoint(context, client, skus);
         rpc.serve(this::handleRequest);
     }
 
-    /** Recovers the archive from the node's disk before it returns. */
-    public static ArchiveService start(NodeContext context, LedgerClient ledger) {
+    /**
+     * Recovers the archive from the node's disk before it returns.
+     *
+     * @param ledgerCapture freezes this node's own ledger replica, for an audit
+     */
+    public static ArchiveService start(NodeContext context, LedgerClient ledger, Supplier<LedgerView> ledgerCapture) {
         try {
-            return new ArchiveService(context, ledger);
+            return new ArchiveService(context, ledger, ledgerCapture);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }
@@ -48,6 +59,7 @@ public final class ArchiveService {
 
     public void registerRoutes(Routes routes) {
         new HistoryEndpoints(client).registerRoutes(routes);
+        auditEndpoint.registerRoutes(routes);
     }
 
     /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
@@ -62,6 +74,7 @@ public final class ArchiveService {
                 reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
+            case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
             case KIND_NOT_SET ->
                 CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
         };

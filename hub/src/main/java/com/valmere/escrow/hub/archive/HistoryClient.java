@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.archive;
 
+import com.valmere.escrow.hub.wire.AuditRequest;
+import com.valmere.escrow.hub.wire.AuditResponse;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.hub.wire.OperationQuery;
@@ -9,6 +11,7 @@ import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Comparator;
@@ -24,6 +27,7 @@ final class HistoryClient {
     private static final long READ_TIMEOUT_MS = 8_000;
 
     private static final long POSITIONS_TIMEOUT_MS = 1_000;
+    private static final long AUDIT_TIMEOUT_MS = AuditWorker.POLL_DURATION_MS + 5_000;
     private static final long SUSPICION_DURATION_MS = 5_000;
 
     private final NodeContext context;
@@ -57,6 +61,20 @@ final class HistoryClient {
                                 .thenAccept(response -> putPositions(response.getPositions(), positionByStore)))
                         .toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> positionByStore);
+    }
+
+    /** Polls {@code node} until the step is done. Fails with the step's error, or when the node does not answer. */
+    CompletableFuture<AuditResponse> runAuditStep(NodeId node, AuditRequest step) {
+        return callNode(node, HistoryRequest.newBuilder().setAudit(step).build(), AUDIT_TIMEOUT_MS)
+                .thenApply(HistoryResponse::getAudit)
+                .thenCompose(response -> {
+                    if (!response.getError().isEmpty()) {
+                        throw new UnavailableException(response.getError());
+                    }
+                    return response.getIsRunning()
+                            ? runAuditStep(node, step)
+                            : CompletableFuture.completedFuture(response);
+                });
     }
 
     CompletableFuture<HistoryResponse> callThisHub(int shard, HistoryRequest request, long timeoutMs) {

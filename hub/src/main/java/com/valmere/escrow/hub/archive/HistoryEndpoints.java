@@ -1,15 +1,13 @@
 package com.valmere.escrow.hub.archive;
 
+import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.hub.wire.RenderedResponse;
-import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
-import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints of a store's history. */
 final class HistoryEndpoints {
@@ -26,36 +24,25 @@ final class HistoryEndpoints {
 
     private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {
         return readOperations(createQuery(request)
-                .setAfterPosition(parseNumber("after", request.getQueryParameter("after"), 0, 0, Long.MAX_VALUE))
-                .setLimit((int) parseNumber("limit", request.getQueryParameter("limit"), 100, 1, 10_000)));
+                .setAfterPosition(QueryParameters.getInteger(request, "after", 0, Long.MAX_VALUE, 0))
+                .setLimit(QueryParameters.getLimit(request)));
     }
 
     private CompletableFuture<HttpResponse> getOperation(HttpRequest request) {
         return readOperations(createQuery(request)
                 .setTill(request.getPathParameter("till"))
-                .setSequence(parseNumber("sequence", request.getPathParameter("sequence"), 0, 0, Long.MAX_VALUE)));
+                .setSequence(QueryParameters.parseInteger(
+                        "sequence", request.getPathParameter("sequence"), 0, Long.MAX_VALUE)));
     }
 
     private static OperationQuery.Builder createQuery(HttpRequest request) {
         return OperationQuery.newBuilder()
-                .setStore((int) parseNumber("store", request.getPathParameter("store"), 0, 1, Limits.MAX_STORE_COUNT))
-                .setAllowsStale("stale".equals(request.getQueryParameter("consistency")));
+                .setStore(QueryParameters.getStore(request))
+                .setAllowsStale(QueryParameters.allowsStale(request));
     }
 
     private CompletableFuture<HttpResponse> readOperations(OperationQuery.Builder query) {
         return client.readOperations(query.build()).thenApply(HistoryEndpoints::createHttpResponse);
-    }
-
-    private static long parseNumber(String name, @Nullable String text, long defaultValue, long min, long max) {
-        try {
-            long value = text == null ? defaultValue : Long.parseLong(text);
-            if (value >= min && value <= max) {
-                return value;
-            }
-        } catch (NumberFormatException e) {
-            throw Problem.ofInvalidField(name, "must be an integer, got: " + text);
-        }
-        throw Problem.ofInvalidField(name, "must be between " + min + " and " + max + ", got: " + text);
     }
 
     private static HttpResponse createHttpResponse(RenderedResponse rendered) {

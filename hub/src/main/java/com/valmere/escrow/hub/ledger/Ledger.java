@@ -131,7 +131,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     }
 
     public LedgerView captureLedger() {
-        return new LedgerView(shard);
+        return new LedgerView(shardNumber, shard);
     }
 
     @Override

@@ -2,8 +2,14 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.protocol.SliceDigest;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Every balance at one ledger index, for an audit. Any thread may read it; it is closed on the event loop. */
 public final class LedgerView implements AutoCloseable {
@@ -12,18 +18,44 @@ public final class LedgerView implements AutoCloseable {
         void accept(long key, long balance, long hubCredits, long sold);
     }
 
+    private record FrozenHolder(int store, BitSet sharedItems, long appliedDirective) implements Holder {
+        @Override
+        public int getStore() {
+            return store;
+        }
+
+        @Override
+        public BitSet getSharedItems() {
+            return sharedItems;
+        }
+    }
+
+    private final int shardNumber;
+    /** The stores for which no directive is in flight. */
+    private final Map<Integer, FrozenHolder> holderByStore = new TreeMap<>();
+
     private final EscrowTable table;
     private final EscrowTable frozenTable;
     private final long ledgerIndex;
     private final long[] mergedPositions;
 
-    LedgerView(Shard shard) {
+    LedgerView(int shardNumber, Shard shard) {
+        this.shardNumber = shardNumber;
         table = shard.table;
         frozenTable = table.freeze();
         ledgerIndex = shard.clock.getLedgerIndex();
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
         sessions.forEach(session -> mergedPositions[session.getStore()] = session.getMergedPosition());
+        for (Session session : sessions) {
+            DirectiveQueue directives = session.getDirectives();
+            if (directives.getPending().isEmpty() && !session.isRetired()) {
+                BitSet sharedItems = (BitSet) session.getSharedItems().clone();
+                holderByStore.put(
+                        session.getStore(),
+                        new FrozenHolder(session.getStore(), sharedItems, directives.getAppliedNumber()));
+            }
+        }
     }
 
     public long getLedgerIndex() {
@@ -44,6 +76,35 @@ public final class LedgerView implements AutoCloseable {
             Escrow escrow = frozenTable.getBalance(index);
             consumer.accept(escrow.getKey(), escrow.getBalance(), escrow.getImported(), 0);
         }
+    }
+
+    /** Returns the digest of the slices of each store for which no directive is in flight. */
+    public List<SliceDigest> computeSliceDigests() {
+        long[] digests = new long[mergedPositions.length];
+        FrozenHolder[] holders = holderByStore.values().toArray(FrozenHolder[]::new);
+        for (int index = 0; index < frozenTable.getItemCount(); index++) {
+            Item item = frozenTable.getItem(index);
+            for (FrozenHolder holder : holders) {
+                digests[holder.store()] += SliceDigest.hashSlice(item.getKey(), item.getHeld(holder));
+            }
+        }
+        for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
+            Escrow escrow = frozenTable.getBalance(index);
+            escrow.forEachCellStore(store -> {
+                FrozenHolder holder = holderByStore.get(store);
+                if (holder != null) {
+                    digests[store] += SliceDigest.hashSlice(escrow.getKey(), escrow.getHeld(holder));
+                }
+            });
+        }
+        return Arrays.stream(holders)
+                .map(holder -> new SliceDigest(
+                        holder.store(),
+                        shardNumber,
+                        mergedPositions[holder.store()],
+                        holder.appliedDirective(),
+                        digests[holder.store()]))
+                .toList();
     }
 
     @Override

@@ -73,7 +73,6 @@ class ArchiveReplicationTest {
         getNetwork().addFilter((sender, _, channel, payload) -> {
             if (sender.role() == NodeId.Role.STORE && channel == Channel.ARCHIVE) {
                 sentBytes[0] += payload.size();
-                    System.out.println(
                 drainTimeMs[0] = Math.max(drainTimeMs[0], simulator.getTimeMs()) + payload.size() / 375;
                 maxQueueDelayMs[0] = Math.max(maxQueueDelayMs[0], drainTimeMs[0] - simulator.getTimeMs());
             }
@@ -84,8 +83,6 @@ class ArchiveReplicationTest {
         simulator.runUntil(() -> cluster.confirmedPositions[1] == 900_000, 120_000);
 
         long storedBytes = sumBlockFileSizes(cluster.getArchiveHost(1, 1).getDisk());
-        System.out.println(
-                "MEASURE " + sentBytes[0] + " " + storedBytes + " " + simulator.getTimeMs() + " " + maxQueueDelayMs[0]);
         assertThat(sentBytes[0]).isLessThan(storedBytes * 105 / 100);
         assertThat(sentBytes[0] * 1_000 / simulator.getTimeMs()).isGreaterThan(375_000 * 9 / 10);
         assertThat(maxQueueDelayMs[0]).isLessThan(300);

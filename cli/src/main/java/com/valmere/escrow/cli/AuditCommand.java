@@ -1,0 +1,109 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.audit.Audit;
+import com.valmere.escrow.cluster.audit.AuditReport;
+import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.hub.archive.HubAudit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "audit",
+        description = {
+            "Recomputes every balance from the archived history, and compares it with each hub. With --dir, also"
+                    + " compares each store's slices with the hubs' record.",
+            "Exits 1 on a difference, or if a hub cannot be audited. The chain may keep selling; the slices of a store"
+                    + " that is selling, cut off or stopped are skipped, and the store is named."
+        },
+        footer = {
+            "  escrow audit --dir /tmp/chain",
+            "  escrow audit --url https://hub1:7100 --ca-file ca.pem \\",
+            "      --token-file admin.token --json"
+        })
+final class AuditCommand extends BaseCommand {
+    private static final int MAX_PRINTED_LINE_COUNT = 30;
+
+    @Mixin
+    private HubOptions hubOptions;
+
+    @Option(
+            names = "--timeout-s",
+            paramLabel = "SECONDS",
+            description = "How long to repeat the audit while something is not settled. Default: ${DEFAULT-VALUE}.")
+    private long timeoutSeconds = Audit.DEFAULT_TIMEOUT.toSeconds();
+
+    @Option(names = "--json", description = "Print the whole report as a JSON object.")
+    private boolean isJson;
+
+    @Override
+    void execute() throws IOException {
+        AuditReport report = runAudit();
+        if (isJson) {
+            printJson(report);
+        } else {
+            printReport(report);
+        }
+        switch (report.verdict()) {
+            case PASSED -> {}
+            case DIFFERENT -> throw new CommandException("the audit found differences.");
+            case INCOMPLETE ->
+                throw new CommandException("the audit found no difference, but is incomplete. Start the stopped hub"
+                        + " nodes, reconnect the stores that it names, and run it again.");
+        }
+    }
+
+    private AuditReport runAudit() throws IOException {
+        Duration timeout = Duration.ofSeconds(timeoutSeconds);
+        HubClient hubs = hubOptions.createClient();
+        Path directory = hubOptions.getDirectory();
+        if (directory == null) {
+            return Audit.auditHubs(hubs, timeout);
+        }
+        try (DeploymentClient deployment = new DeploymentClient(new DeploymentDirectory(directory))) {
+            return Audit.auditChain(deployment, timeout);
+        }
+    }
+
+    private void printReport(AuditReport report) {
+        for (HubAudit hub : report.hubs()) {
+            if (hub.error() == null) {
+                getOutput()
+                        .printf(
+                                "Hub %d: compared %d items, %d accounts and %d gift cards with %d operations.%n",
+                                hub.hub(),
+                                hub.itemCount(),
+                                hub.accountCount(),
+                                hub.giftCardCount(),
+                                hub.operationCount());
+            }
+        }
+        if (report.comparedStoreCount() > 0) {
+            getOutput().printf("Compared the slices of %d stores.%n", report.comparedStoreCount());
+        }
+        printLines("Slices not compared", report.skippedStores());
+        printLines("Not verified", report.unverified());
+        printLines("Differences", report.differences());
+        if (report.isPassed()) {
+            getOutput().println("Audit passed: no differences.");
+        }
+    }
+
+    private void printLines(String title, List<String> lines) {
+        if (lines.isEmpty()) {
+            return;
+        }
+        getOutput().println(title + ":");
+        lines.stream().limit(MAX_PRINTED_LINE_COUNT).forEach(line -> getOutput().println("  " + line));
+        if (lines.size() > MAX_PRINTED_LINE_COUNT) {
+            getOutput().printf("  and %d more; --json prints all.%n", lines.size() - MAX_PRINTED_LINE_COUNT);
+        }
+    }
+}

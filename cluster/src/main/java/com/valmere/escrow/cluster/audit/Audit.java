@@ -1,0 +1,104 @@
+package com.valmere.escrow.cluster.audit;
+
+import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.api.ApiClient;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.audit.AuditReport.Verdict;
+import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.runtime.http.Json;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Has each hub recompute its balances from its archive, and compares the stores' slices with the hubs' record. */
+public final class Audit {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Longer than a report and an upload take, so that a repeated attempt finds recent operations settled. */
+    private static final int RETRY_DELAY_MS = 1_500;
+
+    private final ApiClient hubs;
+    private final @Nullable SliceComparison slices;
+
+    private Audit(HubClient hubs, @Nullable SliceComparison slices) {
+        this.hubs = hubs.api();
+        this.slices = slices;
+    }
+
+    /** Audits hubs and stores. No new attempt at what is unsettled starts after {@code timeout}. */
+    public static AuditReport auditChain(DeploymentClient deployment, Duration timeout) {
+        return new Audit(deployment.createHubClient(), new SliceComparison(deployment)).runAttempts(timeout);
+    }
+
+    public static AuditReport auditHubs(HubClient hubs, Duration timeout) {
+        return new Audit(hubs, null).runAttempts(timeout);
+    }
+
+    private AuditReport runAttempts(Duration timeout) {
+        long startNanos = System.nanoTime();
+        for (int attempt = 0; ; attempt++) {
+            AuditReport report = createReport(requestHubAudits(attempt == 0 ? 0 : RETRY_DELAY_MS));
+            // A store that still moves at the third attempt is selling, and more attempts would not change that.
+            boolean awaitsStores = slices != null && slices.hasUnsettledNodes() && attempt < 2;
+            boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.isPassed() && !awaitsStores);
+            if (isFinal || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                return report;
+            }
+            Polling.sleep(Duration.ofMillis(RETRY_DELAY_MS / 2));
+        }
+    }
+
+    private List<HubAudit> requestHubAudits(int delayMs) {
+        String path = "/v1/audits/" + UUID.randomUUID() + "?delay_ms=" + delayMs;
+        JsonNode state;
+        do {
+            state = hubs.sendRequest("PUT", path, null).requireSuccess();
+        } while (state.required("is_running").asBoolean());
+        return List.of(Json.MAPPER.treeToValue(state.required("hubs"), HubAudit[].class));
+    }
+
+    private AuditReport createReport(List<HubAudit> hubAudits) {
+        List<String> differences = new ArrayList<>();
+        List<String> unverified = new ArrayList<>();
+        for (HubAudit audit : hubAudits) {
+            String prefix = "hub " + audit.hub() + ": ";
+            audit.differences().forEach(difference -> differences.add(prefix + describeDifference(difference)));
+            if (audit.differenceCount() > audit.differences().size()) {
+                differences.add(
+                        prefix + (audit.differenceCount() - audit.differences().size()) + " more differences");
+            }
+            if (audit.error() != null) {
+                unverified.add(prefix + audit.error());
+            }
+            if (audit.pendingGiftCardCount() > 0) {
+                unverified.add(
+                        prefix + "the issue of " + audit.pendingGiftCardCount() + " gift cards is not archived yet");
+            }
+        }
+        if (slices != null) {
+            differences.addAll(slices.compareStores(hubAudits));
+        }
+        Verdict verdict = unverified.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE;
+        return new AuditReport(
+                differences.isEmpty() ? verdict : Verdict.DIFFERENT,
+                hubAudits.stream().map(HubAudit::withoutSlices).toList(),
+                slices == null ? 0 : slices.getComparedStoreCount(),
+                differences,
+                unverified,
+                slices == null ? List.of() : slices.describeSkippedNodes());
+    }
+
+    private static String describeDifference(HubAudit.Difference difference) {
+        return "%s %s: %s is %s in the ledger, and %d by the history"
+                .formatted(
+                        difference.kind(),
+                        difference.name(),
+                        difference.field(),
+                        difference.ledgerValue() == null ? "absent" : difference.ledgerValue(),
+                        difference.historyValue());
+    }
+}

@@ -1,0 +1,151 @@
+package com.valmere.escrow.hub.archive;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.wire.AuditCut;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Sums the history of this node's stores up to an audit's cut. Started on the event loop; used once. */
+final class ArchiveSummer {
+    private static final int MAX_CONCURRENT_TASKS = 3;
+    /** Keeps a task below a second, so that other users of the background threads get their turn. */
+    private static final int MAX_EXTENTS_PER_TASK = 32;
+
+    private static final long PROGRESS_TIMEOUT_MS = 4_000;
+    private static final int MAX_NAMED_STORE_COUNT = 10;
+
+    /** {@code pagesByShard} holds the result of {@link HistorySums#createPages} for each shard. */
+    record Result(long operationCount, List<List<ByteString>> pagesByShard) {}
+
+    private final NodeContext context;
+    private final ArchiveStorage storage;
+    private final AuditCut cut;
+    private final int[] stores;
+    /** Guarded by {@code this}, as is {@link #operationCount}. */
+    private final List<HistorySums> sumsByShard;
+
+    private long operationCount;
+
+    ArchiveSummer(NodeContext context, ArchiveStorage storage, AuditCut cut) {
+        this.context = context;
+        this.storage = storage;
+        this.cut = cut;
+        int storeLimit = cut.getShardsList().stream()
+                .mapToInt(shard -> shard.getPositionsCount())
+                .max()
+                .orElse(0);
+        this.stores = IntStream.range(1, storeLimit)
+                .filter(store -> Keys.getHomeShard(store, context.shardCount())
+                        == context.id().group())
+                .toArray();
+        this.sumsByShard =
+                Stream.generate(HistorySums::new).limit(context.shardCount()).toList();
+    }
+
+    CompletableFuture<Result> sumHistory() {
+        return Futures.delay(context.loop(), cut.getDelayMs())
+                .thenCompose(_ -> awaitCut())
+                .thenCompose(_ -> sumStores())
+                .thenCompose(_ -> context.loop().runInBackground(this::createResult));
+    }
+
+    /** Waits for as long as the archive keeps getting closer to the cut. */
+    private CompletableFuture<Void> awaitCut() {
+        long missingCount = countMissingPositions();
+        if (missingCount == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Futures.awaitAll(Arrays.stream(stores)
+                        .mapToObj(store -> storage.awaitPosition(store, getHighestCut(store), PROGRESS_TIMEOUT_MS)))
+                .thenCompose(_ -> {
+                    if (countMissingPositions() == missingCount) {
+                        throw new UnavailableException(describeLaggingStores());
+                    }
+                    return awaitCut();
+                });
+    }
+
+    private long countMissingPositions() {
+        return Arrays.stream(stores)
+                .mapToLong(store -> Math.max(0, getHighestCut(store) - storage.getPosition(store)))
+                .sum();
+    }
+
+    private String describeLaggingStores() {
+        return "the ledger has merged history that has not reached the archive: "
+                + Arrays.stream(stores)
+                        .filter(store -> storage.getPosition(store) < getHighestCut(store))
+                        .limit(MAX_NAMED_STORE_COUNT)
+                        .mapToObj(store -> "store " + store + " is archived through position "
+                                + storage.getPosition(store) + " of " + getHighestCut(store))
+                        .collect(Collectors.joining(", "));
+    }
+
+    private CompletableFuture<Void> sumStores() {
+        TaskQueue tasks = new TaskQueue(MAX_CONCURRENT_TASKS);
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (int store : stores) {
+            storage.getExtents(store, 0, Long.MAX_VALUE).stream()
+                    .gather(Gatherers.windowFixed(MAX_EXTENTS_PER_TASK))
+                    .forEach(extents -> results.add(
+                            tasks.submit(() -> context.loop().runInBackground(() -> sumExtents(store, extents)))));
+        }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Sums into a table of its own first, which stays in the CPU cache because a store sells few of the items. */
+    private long sumExtents(int store, List<Extent> extents) throws IOException {
+        long[] cutByShard = getCutByShard(store);
+        long lowestCut = Arrays.stream(cutByShard).min().orElseThrow();
+        LongPredicate allKeys = _ -> true;
+        HistorySums sums = new HistorySums();
+        long summedCount = 0;
+        for (Extent extent : extents) {
+            BlockDecoder decoder = new OperationScanner(storage).openExtent(extent, 0, Long.MAX_VALUE);
+            for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
+                long position = recorded.position();
+                if (position <= lowestCut) {
+                    sums.addOperation(recorded, allKeys);
+                    summedCount++;
+                } else {
+                    sums.addOperation(
+                            recorded, key -> position <= cutByShard[Keys.getShard(key, cutByShard.length) - 1]);
+                }
+            }
+        }
+        synchronized (this) {
+            sums.addToShards(sumsByShard);
+            operationCount += summedCount;
+        }
+        return summedCount;
+    }
+
+    private synchronized Result createResult() {
+        return new Result(
+                operationCount,
+                sumsByShard.stream().map(HistorySums::createPages).toList());
+    }
+
+    private long getHighestCut(int store) {
+        return Arrays.stream(getCutByShard(store)).max().orElseThrow();
+    }
+
+    private long[] getCutByShard(int store) {
+        return cut.getShardsList().stream()
+                .mapToLong(shard -> store < shard.getPositionsCount() ? shard.getPositions(store) : 0)
+                .toArray();
+    }
+}

@@ -1,0 +1,129 @@
+package com.valmere.escrow.hub.archive;
+
+import com.valmere.escrow.hub.wire.AuditCut;
+import com.valmere.escrow.hub.wire.AuditRequest;
+import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.hub.wire.SessionSlices;
+import com.valmere.escrow.hub.wire.ShardAudit;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Takes the nodes of one hub through the steps of one audit.
+ *
+ * <p>Each shard's frozen replica says exactly which positions it includes, and the history is summed to those. So the
+ * comparison is exact while the chain sells. Confined to the event loop.
+ */
+final class AuditCoordinator {
+    /** Keeps alive the session of a node that has finished a step long before the others. */
+    private static final long KEEP_ALIVE_INTERVAL_MS = 5_000;
+
+    private final NodeContext context;
+    private final HistoryClient client;
+    private final SkuCache skus;
+    private final int hub;
+    private final long id;
+
+    AuditCoordinator(NodeContext context, HistoryClient client, SkuCache skus, int hub) {
+        this.context = context;
+        this.client = client;
+        this.skus = skus;
+        this.hub = hub;
+        this.id = context.random().nextLong();
+    }
+
+    /** Never fails. {@code delayMs} becomes {@code AuditCut.delay_ms}. */
+    CompletableFuture<HubAudit> auditHub(int delayMs) {
+        AuditRequest.Builder capture = AuditRequest.newBuilder().setCapture(true);
+        EventLoop.Timer keepAlive = context.loop().scheduleRepeatedly(KEEP_ALIVE_INTERVAL_MS, () -> runStep(capture));
+        return runStep(capture)
+                .thenCompose(captures -> runStep(AuditRequest.newBuilder().setSum(createCut(captures, delayMs))))
+                .thenCompose(sums -> runStep(AuditRequest.newBuilder().setCompare(true))
+                        .thenCompose(comparisons -> createResult(sums, comparisons)))
+                .exceptionally(failure -> HubAudit.ofError(hub, Futures.describeFailure(failure)))
+                .whenComplete((_, _) -> {
+                    keepAlive.cancel();
+                    runStep(AuditRequest.newBuilder().setClose(true));
+                });
+    }
+
+    private CompletableFuture<List<AuditResponse>> runStep(AuditRequest.Builder step) {
+        AuditRequest request = step.setId(id).build();
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(shard -> client.runAuditStep(NodeId.ofHub(hub, shard), request)));
+    }
+
+    private static AuditCut createCut(List<AuditResponse> captures, int delayMs) {
+        AuditCut.Builder cut = AuditCut.newBuilder().setDelayMs(delayMs);
+        captures.forEach(capture -> cut.addShards(capture.getMergedPositions()));
+        return cut.build();
+    }
+
+    private CompletableFuture<HubAudit> createResult(List<AuditResponse> sums, List<AuditResponse> comparisons) {
+        List<ShardAudit> shards =
+                comparisons.stream().map(AuditResponse::getShardAudit).toList();
+        List<ShardAudit.Difference> differences = shards.stream()
+                .flatMap(shard -> shard.getDifferencesList().stream())
+                .toList();
+        LongArrayList itemKeys = LongArrayList.toList(
+                differences.stream().mapToLong(ShardAudit.Difference::getKey).filter(Keys::isItem));
+        return skus.loadSkus(itemKeys)
+                .exceptionally(_ -> key -> "with key " + key)
+                .thenApply(skuOfKey -> new HubAudit(
+                        hub,
+                        null,
+                        sumValues(sums, AuditResponse::getOperationCount),
+                        sumValues(shards, ShardAudit::getItemCount),
+                        sumValues(shards, ShardAudit::getAccountCount),
+                        sumValues(shards, ShardAudit::getGiftCardCount),
+                        sumValues(shards, ShardAudit::getPendingGiftCardCount),
+                        sumValues(shards, ShardAudit::getDifferenceCount),
+                        differences.stream()
+                                .map(difference -> describeDifference(difference, skuOfKey))
+                                .toList(),
+                        listSliceDigests(shards)));
+    }
+
+    private static HubAudit.Difference describeDifference(
+            ShardAudit.Difference difference, LongFunction<String> skuOfKey) {
+        long key = difference.getKey();
+        String field = difference.getIsSold() ? "sold" : "balance";
+        Long ledgerValue = difference.hasLedgerValue() ? difference.getLedgerValue() : null;
+        long historyValue = difference.getHistoryValue();
+        if (Keys.isItem(key)) {
+            return new HubAudit.Difference("item", skuOfKey.apply(key), field, ledgerValue, historyValue);
+        }
+        return Keys.isAccount(key)
+                ? new HubAudit.Difference("account", Keys.formatAccount(key), field, ledgerValue, historyValue)
+                : new HubAudit.Difference("gift_card", Long.toHexString(key), field, ledgerValue, historyValue);
+    }
+
+    private static List<SliceDigest> listSliceDigests(List<ShardAudit> shards) {
+        List<SliceDigest> digests = new ArrayList<>();
+        for (int shard = 1; shard <= shards.size(); shard++) {
+            for (SessionSlices slices : shards.get(shard - 1).getSlicesList()) {
+                digests.add(new SliceDigest(
+                        slices.getStore(),
+                        shard,
+                        slices.getPosition(),
+                        slices.getAppliedDirective(),
+                        slices.getDigest()));
+            }
+        }
+        return digests;
+    }
+
+    private static <T> long sumValues(List<T> elements, ToLongFunction<T> value) {
+        return elements.stream().mapToLong(value).sum();
+    }
+}
