@@ -40,6 +40,12 @@ final class AuditCommand extends BaseCommand {
             description = "How long to repeat the audit while something is not settled. Default: ${DEFAULT-VALUE}.")
     private long timeoutSeconds = Audit.DEFAULT_TIMEOUT.toSeconds();
 
+    @Option(
+            names = "--book-gaps",
+            description =
+                    "First attribute the differences to operations that a rebuilt store lost, if there is such a gap.")
+    private boolean booksGaps;
+
     @Option(names = "--json", description = "Print the whole report as a JSON object.")
     private boolean isJson;
 
@@ -63,6 +69,9 @@ final class AuditCommand extends BaseCommand {
     private AuditReport runAudit() throws IOException {
         Duration timeout = Duration.ofSeconds(timeoutSeconds);
         HubClient hubs = hubOptions.createClient();
+        if (booksGaps) {
+            Audit.bookGaps(hubs);
+        }
         Path directory = hubOptions.getDirectory();
         if (directory == null) {
             return Audit.auditHubs(hubs, timeout);

@@ -19,7 +19,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             ClusterCommand.class,
             ImportCommand.class,
-AuditCommand.class,
+            AuditCommand.class,
             ExportCommand.class,
             StoreCommand.class,
             SupplierCommand.class,

@@ -38,10 +38,20 @@ public final class Audit {
         return new Audit(hubs, null).runAttempts(timeout);
     }
 
+    /**
+     * Has the ledger record what the lost operations of rebuilt stores did, which is whatever the history does not
+     * explain. It changes no balance, and does nothing without such a gap. Returns whether a hub could be audited.
+     */
+    public static boolean bookGaps(HubClient hubs) {
+        return new Audit(hubs, null)
+                .requestHubAudits("book_gaps=1&delay_ms=" + RETRY_DELAY_MS).stream()
+                        .anyMatch(audit -> audit.error() == null);
+    }
+
     private AuditReport runAttempts(Duration timeout) {
         long startNanos = System.nanoTime();
         for (int attempt = 0; ; attempt++) {
-            AuditReport report = createReport(requestHubAudits(attempt == 0 ? 0 : RETRY_DELAY_MS));
+            AuditReport report = createReport(requestHubAudits("delay_ms=" + (attempt == 0 ? 0 : RETRY_DELAY_MS)));
             // A store that still moves at the third attempt is selling, and more attempts would not change that.
             boolean awaitsStores = slices != null && slices.hasUnsettledNodes() && attempt < 2;
             boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.isPassed() && !awaitsStores);
@@ -52,8 +62,8 @@ public final class Audit {
         }
     }
 
-    private List<HubAudit> requestHubAudits(int delayMs) {
-        String path = "/v1/audits/" + UUID.randomUUID() + "?delay_ms=" + delayMs;
+    private List<HubAudit> requestHubAudits(String query) {
+        String path = "/v1/audits/" + UUID.randomUUID() + "?" + query;
         JsonNode state;
         do {
             state = hubs.sendRequest("PUT", path, null).requireSuccess();
@@ -70,6 +80,10 @@ public final class Audit {
             if (audit.differenceCount() > audit.differences().size()) {
                 differences.add(
                         prefix + (audit.differenceCount() - audit.differences().size()) + " more differences");
+            }
+            if (!audit.unbookedStores().isEmpty() && audit.differenceCount() + audit.pendingGiftCardCount() > 0) {
+                unverified.add(prefix + "the history gaps of rebuilt stores " + audit.unbookedStores()
+                        + " may explain this; book them with 'escrow audit --book-gaps'");
             }
             if (audit.error() != null) {
                 unverified.add(prefix + audit.error());

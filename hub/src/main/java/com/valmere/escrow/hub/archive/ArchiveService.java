@@ -26,6 +26,9 @@ public final class ArchiveService {
     private final HistoryReader reader;
     private final AuditWorker auditWorker;
     private final AuditEndpoint auditEndpoint;
+    private final ExcessReturnFinder excessReturns;
+    private final DiscrepancyEndpoint discrepancyEndpoint;
+    private final StoreRebuilder rebuilder;
 
     private ArchiveService(NodeContext context, LedgerClient ledger, Supplier<LedgerView> ledgerCapture)
             throws IOException {
@@ -41,6 +44,11 @@ public final class ArchiveService {
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
         auditWorker = new AuditWorker(context, ledger, ledgerCapture, storage, client);
         auditEndpoint = new AuditEndpoint(context, client, skus);
+        rebuilder = new StoreRebuilder(context, ledger, storage, client);
+        discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
+        excessReturns = new ExcessReturnFinder(context, storage);
+        excessReturns.start();
+        new ReversalScanner(context, storage, client).start();
         rpc.serve(this::handleRequest);
     }
 
@@ -60,6 +68,7 @@ public final class ArchiveService {
     public void registerRoutes(Routes routes) {
         new HistoryEndpoints(client).registerRoutes(routes);
         auditEndpoint.registerRoutes(routes);
+        discrepancyEndpoint.registerRoutes(routes);
     }
 
     /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
@@ -75,6 +84,14 @@ public final class ArchiveService {
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
+            case REBUILD_STORE ->
+                rebuilder.rebuildStore(request.getRebuildStore()).thenApply(response::setRendered);
+            case ADD_REVERSALS ->
+                CompletableFuture.completedFuture(response.setIncarnation(
+                        excessReturns.addReversals(request.getAddReversals().getReversalsList())));
+            case LIST_EXCESS_RETURNS ->
+                CompletableFuture.completedFuture(
+                        response.addAllExcessReturns(excessReturns.listExcessReturns(request.getListExcessReturns())));
             case KIND_NOT_SET ->
                 CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
         };

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.archive;
 
 import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -151,6 +152,12 @@ final class ArchiveStorage {
         } catch (IOException e) {
             throw reportCorruption(extent, e);
         }
+    }
+
+    /** Decodes the operations of {@code extent} that follow {@code afterPosition}. Blocking and thread-safe. */
+    BlockDecoder openExtent(Extent extent, long afterPosition) throws IOException {
+        return new BlockDecoder(
+                readBlock(extent), Math.max(afterPosition, extent.afterPosition()), extent.lastPosition());
     }
 
     /** Returns the header of {@link #readBlock}'s result. Blocking and thread-safe. */

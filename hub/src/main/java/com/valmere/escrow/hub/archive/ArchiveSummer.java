@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.archive;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.AuditCut;
+import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.BlockDecoder;
@@ -114,7 +115,7 @@ final class ArchiveSummer {
         HistorySums sums = new HistorySums();
         long summedCount = 0;
         for (Extent extent : extents) {
-            BlockDecoder decoder = new OperationScanner(storage).openExtent(extent, 0, Long.MAX_VALUE);
+            BlockDecoder decoder = storage.openExtent(extent, 0);
             for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
                 long position = recorded.position();
                 if (position <= lowestCut) {
@@ -136,7 +137,11 @@ final class ArchiveSummer {
     private synchronized Result createResult() {
         return new Result(
                 operationCount,
-                sumsByShard.stream().map(HistorySums::createPages).toList());
+                sumsByShard.stream()
+                        .map(sums -> sums.createPages().stream()
+                                .map(SumPage::toByteString)
+                                .toList())
+                        .toList());
     }
 
     private long getHighestCut(int store) {

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.archive;
 import com.valmere.escrow.hub.wire.AuditCut;
 import com.valmere.escrow.hub.wire.AuditRequest;
 import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.hub.wire.CompareOptions;
 import com.valmere.escrow.hub.wire.SessionSlices;
 import com.valmere.escrow.hub.wire.ShardAudit;
 import com.valmere.escrow.protocol.Keys;
@@ -43,12 +44,12 @@ final class AuditCoordinator {
     }
 
     /** Never fails. {@code delayMs} becomes {@code AuditCut.delay_ms}. */
-    CompletableFuture<HubAudit> auditHub(int delayMs) {
+    CompletableFuture<HubAudit> auditHub(int delayMs, CompareOptions options) {
         AuditRequest.Builder capture = AuditRequest.newBuilder().setCapture(true);
         EventLoop.Timer keepAlive = context.loop().scheduleRepeatedly(KEEP_ALIVE_INTERVAL_MS, () -> runStep(capture));
         return runStep(capture)
                 .thenCompose(captures -> runStep(AuditRequest.newBuilder().setSum(createCut(captures, delayMs))))
-                .thenCompose(sums -> runStep(AuditRequest.newBuilder().setCompare(true))
+                .thenCompose(sums -> runStep(AuditRequest.newBuilder().setCompare(options))
                         .thenCompose(comparisons -> createResult(sums, comparisons)))
                 .exceptionally(failure -> HubAudit.ofError(hub, Futures.describeFailure(failure)))
                 .whenComplete((_, _) -> {
@@ -90,6 +91,10 @@ final class AuditCoordinator {
                         sumValues(shards, ShardAudit::getDifferenceCount),
                         differences.stream()
                                 .map(difference -> describeDifference(difference, skuOfKey))
+                                .toList(),
+                        shards.stream()
+                                .flatMap(shard -> shard.getUnbookedStoresList().stream())
+                                .distinct()
                                 .toList(),
                         listSliceDigests(shards)));
     }

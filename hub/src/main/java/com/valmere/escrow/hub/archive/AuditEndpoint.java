@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.archive;
 
 import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.wire.CompareOptions;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpRequest;
@@ -41,17 +42,20 @@ final class AuditEndpoint {
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {
         String id = request.getPathParameter("id");
         int delayMs = (int) QueryParameters.getInteger(request, "delay_ms", 0, MAX_DELAY_MS, 0);
+        CompareOptions options = CompareOptions.newBuilder()
+                .setBooksGaps(QueryParameters.getInteger(request, "book_gaps", 0, 1, 0) == 1)
+                .build();
         if (!resultById.containsKey(id) && resultById.size() == MAX_AUDIT_COUNT) {
             throw new Problem(429, "overloaded", "this node holds " + MAX_AUDIT_COUNT + " audits; retry in a minute");
         }
-        CompletableFuture<HttpResponse> result = resultById.computeIfAbsent(id, _ -> runAudit(id, delayMs));
+        CompletableFuture<HttpResponse> result = resultById.computeIfAbsent(id, _ -> runAudit(id, delayMs, options));
         HttpResponse running = HttpResponse.ofJson(202, new AuditState(true, List.of()));
         return Futures.awaitOrElse(context.loop(), result, POLL_DURATION_MS, running);
     }
 
-    private CompletableFuture<HttpResponse> runAudit(String id, int delayMs) {
+    private CompletableFuture<HttpResponse> runAudit(String id, int delayMs, CompareOptions options) {
         return Futures.awaitAll(IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
-                        .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs)))
+                        .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs, options)))
                 .thenCompose(hubs ->
                         context.loop().runInBackground(() -> HttpResponse.ofJson(200, new AuditState(false, hubs))))
                 .whenComplete((_, _) -> context.loop().schedule(RESULT_RETENTION_MS, () -> resultById.remove(id)));

@@ -6,6 +6,9 @@ import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.wire.AuditCut;
 import com.valmere.escrow.hub.wire.AuditRequest;
 import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.CompareOptions;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.MergedPositions;
 import com.valmere.escrow.hub.wire.Page;
@@ -95,7 +98,7 @@ final class AuditWorker {
             return switch (request.getStepCase()) {
                 case CAPTURE -> steps.computeIfAbsent(request.getStepCase(), _ -> captureCurrentLedger());
                 case SUM -> steps.computeIfAbsent(request.getStepCase(), _ -> sumHistory(request.getSum()));
-                case COMPARE -> steps.computeIfAbsent(request.getStepCase(), _ -> compareLedger());
+                case COMPARE -> steps.computeIfAbsent(request.getStepCase(), _ -> compareLedger(request.getCompare()));
                 case READ_SUMS -> CompletableFuture.completedFuture(readSums(request.getReadSums()));
                 case CLOSE, STEP_NOT_SET -> {
                     close();
@@ -166,13 +169,30 @@ final class AuditWorker {
                     .build();
         }
 
-        private CompletableFuture<AuditResponse> compareLedger() {
+        private CompletableFuture<AuditResponse> compareLedger(CompareOptions options) {
             LedgerView view = Objects.requireNonNull(ledger, "compare follows capture");
             HistorySums sums = new HistorySums();
             return collectSums(sums, 1, 0)
-                    .thenCompose(_ -> loop.runInBackground(() -> AuditResponse.newBuilder()
-                            .setShardAudit(LedgerComparison.compareLedger(view, sums))
-                            .build()));
+                    .thenCompose(_ -> loop.runInBackground(() -> new LedgerComparison(view, sums)))
+                    .thenCompose(comparison -> options.getBooksGaps()
+                            ? bookGaps(comparison)
+                            : CompletableFuture.completedFuture(comparison))
+                    .thenApply(comparison -> AuditResponse.newBuilder()
+                            .setShardAudit(comparison.getResult())
+                            .build());
+        }
+
+        private CompletableFuture<LedgerComparison> bookGaps(LedgerComparison comparison) {
+            BookGaps booking = comparison.createBooking();
+            return booking.getFirstIndex() == booking.getEndIndex()
+                    ? CompletableFuture.completedFuture(comparison)
+                    : ledgerClient
+                            .submit(
+                                    context.id().group(),
+                                    LedgerCommand.newBuilder()
+                                            .setBookGaps(booking)
+                                            .build())
+                            .thenApply(_ -> comparison);
         }
 
         /** Adds this shard's pages from the node of {@code sourceShard}, and then from the nodes after it. */

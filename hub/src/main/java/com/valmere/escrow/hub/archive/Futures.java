@@ -4,10 +4,13 @@ import com.valmere.escrow.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Future combinators on a node's own clock. */
 final class Futures {
+    private static final long MAX_PAUSE_MS = 15_000;
+
     private Futures() {}
 
     static CompletableFuture<Void> delay(EventLoop loop, long delayMs) {
@@ -29,6 +32,18 @@ final class Futures {
         List<CompletableFuture<T>> list = futures.toList();
         return CompletableFuture.allOf(list.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> list.stream().map(CompletableFuture::join).toList());
+    }
+
+    /**
+     * Runs {@code round} for ever, for at most a quarter of the time. The next one also waits for {@code intervalMs},
+     * unless the last one completed with true to say that work is left.
+     */
+    static void repeatThrottled(EventLoop loop, long intervalMs, Supplier<CompletableFuture<Boolean>> round) {
+        long startTimeMs = loop.getMonotonicTimeMs();
+        round.get().exceptionally(_ -> false).thenAccept(hasMore -> {
+            long pauseMs = Math.max(hasMore ? 0 : intervalMs, 3 * (loop.getMonotonicTimeMs() - startTimeMs));
+            loop.schedule(Math.min(pauseMs, MAX_PAUSE_MS), () -> repeatThrottled(loop, intervalMs, round));
+        });
     }
 
     static String describeFailure(Throwable failure) {

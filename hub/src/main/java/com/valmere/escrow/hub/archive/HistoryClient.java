@@ -28,6 +28,7 @@ final class HistoryClient {
 
     private static final long POSITIONS_TIMEOUT_MS = 1_000;
     private static final long AUDIT_TIMEOUT_MS = AuditWorker.POLL_DURATION_MS + 5_000;
+    private static final long REBUILD_TIMEOUT_MS = 25_000;
     private static final long SUSPICION_DURATION_MS = 5_000;
 
     private final NodeContext context;
@@ -51,16 +52,34 @@ final class HistoryClient {
         return callNode(node, createReadRequest(query), READ_TIMEOUT_MS).thenApply(HistoryResponse::getRendered);
     }
 
+    CompletableFuture<RenderedResponse> rebuildStore(int store) {
+        HistoryRequest request =
+                HistoryRequest.newBuilder().setRebuildStore(store).build();
+        return callThisHub(Keys.getHomeShard(store, context.shardCount()), request, REBUILD_TIMEOUT_MS)
+                .thenApply(HistoryResponse::getRendered);
+    }
+
     /** Returns this hub's positions. It omits the stores of a node that does not answer. */
     CompletableFuture<Int2LongMap> getArchivedPositions() {
         Int2LongMap positionByStore = new Int2LongOpenHashMap();
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(
+                                shard -> getPositions(NodeId.ofHub(context.id().replica(), shard))
+                                        .thenAccept(positionByStore::putAll)))
+                .handle((_, _) -> positionByStore);
+    }
+
+    CompletableFuture<Int2LongMap> getPositions(NodeId node) {
         HistoryRequest request =
                 HistoryRequest.newBuilder().setGetPositions(true).build();
-        return CompletableFuture.allOf(IntStream.rangeClosed(1, context.shardCount())
-                        .mapToObj(shard -> callThisHub(shard, request, POSITIONS_TIMEOUT_MS)
-                                .thenAccept(response -> putPositions(response.getPositions(), positionByStore)))
-                        .toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> positionByStore);
+        return callNode(node, request, POSITIONS_TIMEOUT_MS).thenApply(response -> {
+            StorePositions positions = response.getPositions();
+            Int2LongMap positionByStore = new Int2LongOpenHashMap();
+            for (int i = 0; i < positions.getStoresCount(); i++) {
+                positionByStore.put(positions.getStores(i), positions.getPositions(i));
+            }
+            return positionByStore;
+        });
     }
 
     /** Polls {@code node} until the step is done. Fails with the step's error, or when the node does not answer. */
@@ -116,11 +135,5 @@ final class HistoryClient {
 
     private static HistoryRequest createReadRequest(OperationQuery query) {
         return HistoryRequest.newBuilder().setReadOperations(query).build();
-    }
-
-    private static void putPositions(StorePositions positions, Int2LongMap positionByStore) {
-        for (int i = 0; i < positions.getStoresCount(); i++) {
-            positionByStore.put(positions.getStores(i), positions.getPositions(i));
-        }
     }
 }

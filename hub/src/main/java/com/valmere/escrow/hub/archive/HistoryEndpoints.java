@@ -2,11 +2,9 @@ package com.valmere.escrow.hub.archive;
 
 import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.wire.OperationQuery;
-import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP endpoints of a store's history. */
@@ -20,6 +18,7 @@ final class HistoryEndpoints {
     void registerRoutes(Routes routes) {
         routes.add("GET", "/v1/stores/{store}/operations", Routes.Access.READ, this::listOperations);
         routes.add("GET", "/v1/stores/{store}/operations/{till}/{sequence}", Routes.Access.READ, this::getOperation);
+        routes.add("POST", "/v1/stores/{store}/rebuild", Routes.Access.ADMIN, this::rebuildStore);
     }
 
     private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {
@@ -42,12 +41,10 @@ final class HistoryEndpoints {
     }
 
     private CompletableFuture<HttpResponse> readOperations(OperationQuery.Builder query) {
-        return client.readOperations(query.build()).thenApply(HistoryEndpoints::createHttpResponse);
+        return client.readOperations(query.build()).thenApply(RenderedResponses::toHttp);
     }
 
-    private static HttpResponse createHttpResponse(RenderedResponse rendered) {
-        String contentType = rendered.getStatus() == 200 ? HttpResponse.JSON : HttpResponse.PROBLEM_JSON;
-        return new HttpResponse(
-                rendered.getStatus(), contentType, rendered.getJson().toByteArray(), Map.of());
+    private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
+        return client.rebuildStore(QueryParameters.getStore(request)).thenApply(RenderedResponses::toHttp);
     }
 }

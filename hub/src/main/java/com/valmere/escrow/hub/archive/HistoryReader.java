@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.SourceDirectory.Source;
@@ -17,6 +16,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -137,7 +137,8 @@ final class HistoryReader {
         return skus.loadSkus(itemKeys)
                 .thenCompose(skuOfKey -> runTask(() -> OperationWriter.encodeObject(
                         json -> writeResult(json, new OperationWriter(skuOfKey), query, result))))
-                .thenApply(body -> createResponse(200, body));
+                .thenApply(
+                        body -> RenderedResponses.fromHttp(new HttpResponse(200, HttpResponse.JSON, body, Map.of())));
     }
 
     private static void writeResult(JsonGenerator json, OperationWriter writer, OperationQuery query, Result result) {
@@ -166,15 +167,7 @@ final class HistoryReader {
     }
 
     private static CompletableFuture<RenderedResponse> renderProblem(Problem problem) {
-        HttpResponse response = problem.toResponse();
-        return CompletableFuture.completedFuture(createResponse(response.status(), response.body()));
-    }
-
-    private static RenderedResponse createResponse(int status, byte[] json) {
-        return RenderedResponse.newBuilder()
-                .setStatus(status)
-                .setJson(UnsafeByteOperations.unsafeWrap(json))
-                .build();
+        return CompletableFuture.completedFuture(RenderedResponses.fromHttp(problem.toResponse()));
     }
 
     private <T> CompletableFuture<T> runTask(Callable<T> task) {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive;
 
-import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
 import com.valmere.escrow.protocol.Keys;
@@ -76,9 +75,8 @@ final class HistorySums {
         }
     }
 
-    /** Returns all sums as serialized {@link SumPage}s. */
-    List<ByteString> createPages() {
-        List<ByteString> pages = new ArrayList<>();
+    List<SumPage> createPages() {
+        List<SumPage> pages = new ArrayList<>();
         for (Kind kind : KINDS) {
             Long2LongOpenHashMap sums = getSums(kind);
             long[] keys = sums.keySet().toLongArray();
@@ -88,7 +86,7 @@ final class HistorySums {
                 SumPage.Builder page = SumPage.newBuilder().setKind(kind);
                 Arrays.stream(keys, start, Math.min(start + PAGE_ROW_COUNT, keys.length))
                         .forEach(key -> page.addKeys(key).addValues(sums.get(key)));
-                pages.add(page.build().toByteString());
+                pages.add(page.build());
             }
         }
         return pages;

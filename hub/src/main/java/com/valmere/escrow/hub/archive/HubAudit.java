@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param error why the hub could not be audited, in which case all counts are 0
  * @param pendingGiftCardCount cards that were not compared, because their issue is not archived yet
  * @param differences the first few of {@code differenceCount}
+ * @param unbookedStores rebuilt stores whose lost operations may explain differences
  * @param slices what each store should hold; a session with a directive in flight is omitted
  */
 public record HubAudit(
@@ -22,6 +23,7 @@ public record HubAudit(
         long pendingGiftCardCount,
         long differenceCount,
         List<Difference> differences,
+        List<Integer> unbookedStores,
         List<SliceDigest> slices) {
 
     /**
@@ -48,10 +50,11 @@ public record HubAudit(
                 pendingGiftCardCount,
                 differenceCount,
                 differences,
+                unbookedStores,
                 List.of());
     }
 
     static HubAudit ofError(int hub, String error) {
-        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
     }
 }

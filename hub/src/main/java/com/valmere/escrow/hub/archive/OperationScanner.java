@@ -46,7 +46,7 @@ final class OperationScanner {
         List<RecordedOperation> operations = new ArrayList<>();
         int lineCount = 0;
         for (Extent extent : extents) {
-            BlockDecoder decoder = openExtent(extent, afterPosition, Long.MAX_VALUE);
+            BlockDecoder decoder = storage.openExtent(extent, afterPosition);
             for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
                 if (operations.size() == limit || lineCount >= MAX_PAGE_LINE_COUNT) {
                     return new OperationPage(operations, true);
@@ -68,7 +68,7 @@ final class OperationScanner {
             }
             BlockHeader header = storage.readHeader(extent);
             if (missing.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
-                openExtent(extent, 0, Long.MAX_VALUE).forEachRemaining(recorded -> {
+                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
                     if (missing.remove(recorded.request().identity())) {
                         found.add(recorded);
                     }
@@ -76,13 +76,5 @@ final class OperationScanner {
             }
         }
         return found;
-    }
-
-    /** Opens the part of {@code extent} that lies in {@code (afterPosition, lastPosition]}. */
-    BlockDecoder openExtent(Extent extent, long afterPosition, long lastPosition) throws IOException {
-        return new BlockDecoder(
-                storage.readBlock(extent),
-                Math.max(afterPosition, extent.afterPosition()),
-                Math.min(lastPosition, extent.lastPosition()));
     }
 }

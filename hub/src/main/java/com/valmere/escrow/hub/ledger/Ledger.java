@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import java.io.IOException;
@@ -78,6 +79,10 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setCursor(session.getCursor())
                 .setMergedPosition(session.getMergedPosition())
                 .setLedgerIndex(getAppliedIndex());
+        StoreSeed seed = shard.rebuilds.findSeed(session);
+        if (seed != null) {
+            reply.setSeed(seed);
+        }
         int sizeBytes = 0;
         for (PendingDirective pending : session.getDirectives().getPending()) {
             if (!session.isLive() || sizeBytes >= maxDirectiveBytes) {

@@ -58,6 +58,7 @@ final class LedgerQueries {
                 result.addAllCompensations(getRecordPage(query.getListCompensations(), records.getCompensations()));
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.getFeedEntries()));
+            case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
             case KIND_NOT_SET -> {}
         }
     }

@@ -4,7 +4,9 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -37,17 +39,24 @@ public final class LedgerView implements AutoCloseable {
     private final EscrowTable table;
     private final EscrowTable frozenTable;
     private final long ledgerIndex;
+    private final RebuildsImage rebuilds;
     private final long[] mergedPositions;
 
     LedgerView(int shardNumber, Shard shard) {
         this.shardNumber = shardNumber;
         table = shard.table;
         frozenTable = table.freeze();
+        rebuilds = shard.rebuilds.getImage();
         ledgerIndex = shard.clock.getLedgerIndex();
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
         sessions.forEach(session -> mergedPositions[session.getStore()] = session.getMergedPosition());
         for (Session session : sessions) {
+            // Until a rebuilt store runs, no node can supply the empty block that covers its gap.
+            StoreSeed seed = shard.rebuilds.findSeed(session);
+            if (seed != null) {
+                mergedPositions[session.getStore()] = seed.getArchivedPosition();
+            }
             DirectiveQueue directives = session.getDirectives();
             if (directives.getPending().isEmpty() && !session.isRetired()) {
                 BitSet sharedItems = (BitSet) session.getSharedItems().clone();
@@ -56,6 +65,10 @@ public final class LedgerView implements AutoCloseable {
                         new FrozenHolder(session.getStore(), sharedItems, directives.getAppliedNumber()));
             }
         }
+    }
+
+    public RebuildsImage getRebuilds() {
+        return rebuilds;
     }
 
     public long getLedgerIndex() {

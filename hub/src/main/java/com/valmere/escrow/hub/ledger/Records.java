@@ -9,6 +9,8 @@ import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.UpdateAction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -66,6 +68,13 @@ final class Records {
         return index >= 0 && index < actions.size() && getId(index) == id
                 ? List.of(actions.get((int) index))
                 : List.of();
+    }
+
+    /** Returns a new set of the positions of the supplier charges that {@code store} has handed over. */
+    LongSet getChargedPositions(int store) {
+        return LongOpenHashSet.toSet(actions.stream()
+                .filter(action -> action.getStore() == store && action.hasSupplierCharge())
+                .mapToLong(action -> action.getSupplierCharge().getPosition()));
     }
 
     void addCompensation(Compensation.Builder builder) {

@@ -11,7 +11,9 @@ import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 
@@ -60,6 +62,32 @@ record ReportMerger(
         return Results.ofOk();
     }
 
+    /**
+     * Merges what is known of a lost store, and restarts its session in {@code epoch}. Intents are dropped, because no
+     * till learned their result. Returns what is wrong with {@code finalReport}, or the empty string.
+     */
+    String mergeFinalReport(Session session, Report finalReport, long epoch) {
+        String defect = ReportValidator.findDefect(finalReport, session, table);
+        if (!defect.isEmpty()) {
+            return defect;
+        }
+        session.stageReport(finalReport);
+        List<Report> reports = session.takeStagedReports();
+        LongSortedSet claimedKeys = new LongAVLTreeSet();
+        reports.forEach(report -> KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, claimedKeys)));
+        sessionCommands.restartSession(session, epoch);
+        claimedKeys.addAll(watchedKeys.getTouched());
+        claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
+        LongSet chargedPositions = records.getChargedPositions(session.getStore());
+        for (Report report : reports) {
+            KeySumsReader.forEach(report.getSums(), sum -> addClaimedSpending(session, sum));
+            report.getSupplierChargesList().stream()
+                    .filter(charge -> chargedPositions.add(charge.getPosition()))
+                    .forEach(charge -> addCharge(session, charge));
+        }
+        return defect;
+    }
+
     private static boolean isAcceptable(Report report, Session session) {
         return startsAtCursor(report, session) && (report.getIsPartial() || isUnfenced(report, session));
     }
@@ -104,10 +132,7 @@ record ReportMerger(
             boolean refillsAccounts = reports.size() == 1;
             KeySumsReader.forEach(report.getSums(), sum -> followUp(session, sum, refillsAccounts));
             report.getIntentsList().forEach(intent -> accounts.decide(intent, session));
-            report.getSupplierChargesList()
-                    .forEach(charge -> records.addAction(ExternalAction.newBuilder()
-                            .setStore(session.getStore())
-                            .setSupplierCharge(charge)));
+            report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
         sessions.touch(session);
@@ -138,14 +163,23 @@ record ReportMerger(
     }
 
     private void followUp(Session session, KeySum sum, boolean refillsAccounts) {
-        if (session.hasOpenClaims()) {
-            settlement.addSpending(sum.key, session, Quantities.add(sum.spent, sum.overdraft));
-        }
+        addClaimedSpending(session, sum);
         // A release alone is no use of the key: a refill would undo the recall.
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
         if (isUsed && (refillsAccounts || Keys.isItem(sum.key))) {
             grants.refill(table.get(sum.key), session);
         }
+    }
+
+    private void addClaimedSpending(Session session, KeySum sum) {
+        if (session.hasOpenClaims()) {
+            settlement.addSpending(sum.key, session, Quantities.add(sum.spent, sum.overdraft));
+        }
+    }
+
+    private void addCharge(Session session, SupplierCharge charge) {
+        records.addAction(
+                ExternalAction.newBuilder().setStore(session.getStore()).setSupplierCharge(charge));
     }
 
     private void addBorrow(Session session, Borrow borrow) {

@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Retirement;
+import java.util.List;
 
 /** A session's life: opening, acknowledging directives, the fence, expiry and retirement. */
 record SessionCommands(
@@ -108,6 +109,15 @@ record SessionCommands(
             session.finishRetirement();
         }
         return Results.ofOk();
+    }
+
+    /** Leaves the session of a lost store partitioned in {@code epoch}, with no slice and no directive. */
+    void restartSession(Session session, long epoch) {
+        session.getDirectives().cancelAll();
+        session.getDirectives().restore(0, List.of());
+        session.beginEpoch(epoch);
+        expire(session);
+        dropSlices(session);
     }
 
     private void expire(Session session) {

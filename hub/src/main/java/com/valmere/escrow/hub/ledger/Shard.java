@@ -18,6 +18,7 @@ final class Shard {
     final Catalog catalog;
     final Accounts accounts;
     final ReportMerger reportMerger;
+    final Rebuilds rebuilds;
 
     private final SoldOutMarkers soldOutMarkers;
     private final Borrows borrows;
@@ -52,6 +53,7 @@ final class Shard {
                 records,
                 clock,
                 workCounts);
+        rebuilds = new Rebuilds(sessions, reportMerger, clock);
     }
 
     CommandResult apply(long index, LedgerCommand command) {
@@ -73,6 +75,8 @@ final class Shard {
             case ALLOW_RECLAIM -> sessionCommands.allowReclaim(command.getAllowReclaim());
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore());
+            case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
+            case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem());
@@ -127,7 +131,7 @@ final class Shard {
         borrows.saveTo(image);
         settlement.saveTo(image);
         adjustments.saveTo(image);
-        return image.build();
+        return image.setRebuilds(rebuilds.getImage()).build();
     }
 
     /** Restores a new shard, after its table. */
@@ -143,6 +147,7 @@ final class Shard {
         borrows.restoreFrom(image);
         settlement.restoreFrom(image);
         adjustments.restoreFrom(image);
+        rebuilds.restore(image.getRebuilds());
         accounts.indexParkedAccounts();
     }
 }

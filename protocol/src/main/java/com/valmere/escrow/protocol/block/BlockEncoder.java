@@ -84,6 +84,9 @@ public final class BlockEncoder {
         flags |= addOptionalText(request.businessDate(), Flags.HAS_BUSINESS_DATE);
         flags |= addOperation(request.operation(), recorded.voidedSale());
         getWriter(Column.FLAGS).add(flags);
+        if ((flags & Flags.HAS_ORIGINAL) != 0) {
+            header.setReversalCount(header.getReversalCount() + 1);
+        }
     }
 
     /** Ends the block at {@code blockLastPosition}, which may lie beyond the last operation. Call it once. */
@@ -168,7 +171,6 @@ public final class BlockEncoder {
         }
         getWriter(Column.OTHER_NUMBER).add(original.store());
         addOriginalIdentity(original.identity());
-        header.setLinkedReturnCount(header.getLinkedReturnCount() + 1);
         return flags | Flags.HAS_ORIGINAL;
     }
 

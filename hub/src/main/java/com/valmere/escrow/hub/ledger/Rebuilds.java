@@ -1,0 +1,106 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreSeed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restarts the session of a store that lost all its disks, and remembers the gap that this leaves in its history.
+ *
+ * <p>The session jumps to a position and an epoch that the lost store never reached, and holds nothing. So no old
+ * report or directive applies to the new store, and no slice is granted twice.
+ */
+final class Rebuilds {
+    private final Sessions sessions;
+    private final ReportMerger reportMerger;
+    private final LedgerClock clock;
+    private RebuildsImage image = RebuildsImage.getDefaultInstance();
+
+    Rebuilds(Sessions sessions, ReportMerger reportMerger, LedgerClock clock) {
+        this.sessions = sessions;
+        this.reportMerger = reportMerger;
+        this.clock = clock;
+    }
+
+    RebuildsImage getImage() {
+        return image;
+    }
+
+    /** Returns the image without its large parts. */
+    RebuildsImage createSummary() {
+        RebuildsImage.Builder summary = image.toBuilder().clearBookedSums();
+        summary.getRebuildsBuilderList()
+                .forEach(rebuild -> rebuild.getSeedBuilder().clearTills());
+        return summary.build();
+    }
+
+    void restore(RebuildsImage restoredImage) {
+        image = restoredImage;
+    }
+
+    CommandResult.Builder rebuildStore(RebuildStore command) {
+        Report report = command.getFinalReport();
+        StoreSeed seed = command.getSeed();
+        Session session = sessions.find(report.getStore());
+        if (session == null) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (session.isLive()
+                || session.isRetiring()
+                || report.getStartPosition() != session.getCursor()
+                || report.getEndPosition() != seed.getPosition()
+                || seed.getEpoch() <= session.getEpoch()) {
+            return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
+        }
+        int unusedIndex = findUnusedRebuild(session);
+        String defect = reportMerger.mergeFinalReport(session, report, seed.getEpoch());
+        if (!defect.isEmpty()) {
+            return Results.ofConflict(defect);
+        }
+        RebuildsImage.Builder builder = image.toBuilder();
+        if (unusedIndex >= 0 && seed.getArchivedPosition() < report.getStartPosition()) {
+            // A repeated command: the gap is still the same one.
+            builder.getRebuildsBuilder(unusedIndex).setSeed(seed);
+        } else {
+            builder.addRebuildsBuilder()
+                    .setStore(report.getStore())
+                    .setSeed(seed)
+                    .setReportedPosition(report.getStartPosition())
+                    .setRecordedAtMs(clock.getWallTimeMs());
+        }
+        image = builder.build();
+        return Results.ofOk();
+    }
+
+    CommandResult.Builder bookGaps(BookGaps command) {
+        if (command.getFirstIndex() == image.getBookedCount() && command.getEndIndex() <= image.getRebuildsCount()) {
+            image = image.toBuilder()
+                    .setBookedCount(command.getEndIndex())
+                    .addAllBookedSums(command.getSumsList())
+                    .build();
+        }
+        return Results.ofOk();
+    }
+
+    /** Returns the seed that waits for the session's store, if any. */
+    @Nullable
+    StoreSeed findSeed(Session session) {
+        int index = findUnusedRebuild(session);
+        return index < 0 ? null : image.getRebuilds(index).getSeed();
+    }
+
+    private int findUnusedRebuild(Session session) {
+        for (int index = 0; index < image.getRebuildsCount(); index++) {
+            StoreRebuild rebuild = image.getRebuilds(index);
+            if (rebuild.getStore() == session.getStore() && rebuild.getSeed().getEpoch() == session.getEpoch()) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}
