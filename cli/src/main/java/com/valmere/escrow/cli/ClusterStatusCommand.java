@@ -70,6 +70,6 @@ final class ClusterStatusCommand extends BaseCommand {
         if (node.isResponding()) {
             return node.isLeader() ? "leader" : "follower";
         }
-        return node.pid() == null ? "stopped" : "unresponsive";
+        return node.pid() == null ? "stopped" : "unavailable";
     }
 }

@@ -105,20 +105,24 @@ final class ImportCommand extends BaseCommand {
         }
     }
 
+    private static String formatRows(long rowCount) {
+        return rowCount + (rowCount == 1 ? " row" : " rows");
+    }
+
     private void printReport(Report report) {
         if (report.isDryRun) {
-            getOutput().printf("%d rows of %s are valid. Nothing was imported.%n", report.rowCount, subject);
+            getOutput().printf("The file is valid: %s of %s. Nothing was imported.%n", formatRows(report.rowCount), subject);
         } else {
-            getOutput().printf("Imported %d rows of %s.%n", report.appliedCount, subject);
+            getOutput().printf("Imported %s of %s.%n", formatRows(report.appliedCount), subject);
         }
         if (report.skippedCount > 0) {
             String reason = subject == CsvImport.Subject.DEMAND
-                    ? "that name an unknown item or store"
-                    : "that exist already, and keep their values";
-            getOutput().printf("Skipped %d rows %s.%n", report.skippedCount, reason);
+                    ? "with an unknown item or store"
+                    : "imported before; the values at the hubs are unchanged";
+            getOutput().printf("Skipped %s %s.%n", formatRows(report.skippedCount), reason);
         }
         if (report.duplicateCount > 0) {
-            getOutput().printf("Skipped %d rows that repeat an earlier row of the file.%n", report.duplicateCount);
+            getOutput().printf("Skipped %s repeated within the file.%n", formatRows(report.duplicateCount));
         }
     }
 }

@@ -28,9 +28,14 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
     }
 
     /** Runs a process, and reads its pipes to their end: a descendant that keeps one open makes the test time out. */
-    public static CommandResult runProcess(ProcessBuilder builder) throws IOException {
-        Process process = builder.start();
-        process.getOutputStream().close();
+    public static CommandResult runProcess(ProcessBuilder builder) {
+        Process process;
+        try {
+            process = builder.start();
+            process.getOutputStream().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         CompletableFuture<String> errorOutput = CompletableFuture.supplyAsync(
                 () -> readText(process.getErrorStream()), Thread.ofPlatform().daemon()::start);
         String output = readText(process.getInputStream());

@@ -1,5 +1,6 @@
 package com.valmere.escrow.systemtests.harness;
 
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +15,9 @@ public final class Distribution {
     private Distribution() {}
 
     /** Returns the unpacked archive, in a temporary directory outside the checkout. */
-    public static synchronized Path getHome() throws IOException {
+    public static synchronized Path getHome() {
         if (home == null) {
-            Path directory = Files.createTempDirectory("escrow distribution ");
+            Path directory = createTemporaryDirectory();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> TestChain.deleteDirectory(directory)));
             Path archive = PROJECT_DIRECTORY.resolve("cli", "target", NAME + ".tar.gz");
             CommandResult.runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
@@ -27,12 +28,21 @@ public final class Distribution {
     }
 
     /** Returns a process that runs the archive's {@code bin/escrow}. Each argument is converted to a string. */
-    public static ProcessBuilder buildCommand(Object... arguments) throws IOException {
+    public static ProcessBuilder buildCommand(Object... arguments) {
         ProcessBuilder builder =
                 new ProcessBuilder(getHome().resolve("bin", "escrow").toString());
         for (Object argument : arguments) {
             builder.command().add(argument.toString());
         }
         return builder.directory(getHome().toFile());
+    }
+
+    /** The space in the name checks the quoting of the scripts. */
+    private static Path createTemporaryDirectory() {
+        try {
+            return Files.createTempDirectory("escrow distribution ");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

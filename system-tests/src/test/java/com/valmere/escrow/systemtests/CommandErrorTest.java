@@ -1,0 +1,112 @@
+package com.valmere.escrow.systemtests;
+
+import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.cli.EscrowCommand;
+import com.valmere.escrow.cluster.local.LocalNetwork;
+import com.valmere.escrow.cluster.local.PortReservation;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** Help, exit codes and error messages. No test here starts a node. */
+class CommandErrorTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void everyCommandHasHelpWithExamples() {
+        for (CommandLine command : listCommands(EscrowCommand.createCommandLine()).toList()) {
+            String name = command.getCommandSpec().qualifiedName();
+            Object[] arguments = Stream.of((name + " --help").split(" ")).skip(1).toArray();
+            assertThat(runEscrow(arguments).requireSuccess()).contains("Usage: " + name, "Examples:");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock =
+                    """
+                    clutser                                     | Did you mean: escrow cluster
+                    cluster                                     | Missing required subcommand
+                    cluster up                                  | --dir
+                    cluster up --dir DIR --stores 0             | '0' is not a number from 1 to 65535
+                    cluster up --dir DIR --shards x             | --shards
+                    cluster up --dir DIR --base-port 70000      | --base-port
+                    cluster up --dir DIR --wan-rtt-ms -1        | --wan-rtt-ms
+                    cluster up --dir DIR --supplier-url ftp://x | --supplier-url
+                    cluster start --dir DIR store-1             | a node id looks like store-1-2
+                    cluster cut --dir DIR                       | --stores
+                    cluster cut --dir DIR --stores 9-4          | '4' is not a number from 9
+                    cluster cut --dir DIR --stores 1 --hub 2    | mutually exclusive
+                    cluster heal --dir DIR --hub 4              | '4' is not a number from 1 to 3
+                    import prices --dir DIR prices.csv          | prices
+                    import products products.csv                | Give either --dir or --url
+                    init --dir DIR --hosts 127.0.0.1:80         | without a port
+                    """)
+    void aUsageErrorExitsWithTwoAndChangesNothing(String commandLine, String expectedError) {
+        Object[] arguments = Stream.of(commandLine.split(" "))
+                .map(argument -> argument.equals("DIR") ? directory : argument)
+                .toArray();
+        assertThat(runEscrow(arguments).requireFailure(2)).contains(expectedError, "--help");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void aDirectoryWithoutAClusterIsNamed() {
+        assertThat(runEscrow("cluster", "status", "--dir", directory).requireFailure(1))
+                .contains(directory + " holds no cluster", "escrow cluster up");
+    }
+
+    @Test
+    void aMissingFileIsNamed() {
+        Path file = directory.resolve("absent.csv");
+        assertThat(runEscrow("import", "products", "--dry-run", file).requireFailure(1))
+                .contains(file + " does not exist");
+    }
+
+    @Test
+    void aPortInUseAndTheStoppedClusterSayWhatToDo() throws IOException {
+        try (PortReservation ports = PortReservation.reservePorts(LocalNetwork.countPorts(1, 2));
+                ServerSocket occupant = new ServerSocket(ports.getBasePort(), 0, InetAddress.getLoopbackAddress())) {
+            int port = occupant.getLocalPort();
+            assertThat(runEscrow("cluster", "up", "--dir", directory, "--stores", 1, "--base-port", port)
+                            .requireFailure(1))
+                    .contains("port " + port, "in use", "--base-port");
+
+            Path file = Files.writeString(directory.resolve("products.csv"), "sku,name,unit,stock\nA,Pen,each,1\n");
+            assertThat(runEscrow("import", "products", "--dir", directory, file).requireFailure(1))
+                    .contains("stopped", "escrow cluster up");
+            assertThat(runEscrow("cluster", "cut", "--dir", directory, "--stores", 1).requireFailure(1))
+                    .contains("stopped", "escrow cluster up");
+            assertThat(runEscrow("cluster", "heal", "--dir", directory, "--stores", 2).requireFailure(1))
+                    .contains("has no store 2");
+            assertThat(runEscrow("cluster", "stop", "--dir", directory, "store-2-1").requireFailure(1))
+                    .contains("has no node store-2-1");
+            assertThat(runEscrow("cluster", "up", "--dir", directory, "--shards", 3).requireFailure(1))
+                    .contains("has 2 shards");
+            assertThat(runEscrow("cluster", "status", "--dir", directory, "--json").parseJson().path("nodes"))
+                    .hasSize(9)
+                    .allMatch(node -> node.required("pid").isNull());
+            runEscrow("cluster", "down", "--dir", directory).requireSuccess();
+        }
+    }
+
+    private static Stream<CommandLine> listCommands(CommandLine command) {
+        return Stream.concat(
+                Stream.of(command),
+                command.getSubcommands().values().stream()
+                        .filter(subcommand -> !subcommand.getCommandSpec().helpCommand())
+                        .flatMap(CommandErrorTest::listCommands));
+    }
+}

@@ -1,0 +1,111 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.networknt.schema.SchemaLocation;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.dialect.Dialects;
+import com.valmere.escrow.cluster.api.ApiClient;
+import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.runtime.http.Json;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Sends requests, and validates each request and its response against an OpenAPI document. */
+final class OpenApiChecker {
+    private static final String DOCUMENT_URI = "https://escrow.invalid/openapi.yaml";
+    private static final String UNUSED_ID = "999999999";
+    private static final Pattern PATH_PARAMETER = Pattern.compile("\\{(\\w+)}");
+
+    /** {@code method} is in upper case. */
+    record Operation(String method, String path, Set<String> tags) {}
+
+    private final Set<String> checkedOperations = new HashSet<>();
+    private final JsonNode document;
+    private final SchemaRegistry schemas;
+    private final Map<String, String> pathParameters;
+
+    OpenApiChecker(String yaml, Map<String, String> pathParameters) {
+        this.document = new YAMLMapper().readTree(yaml);
+        this.pathParameters = pathParameters;
+        this.schemas = SchemaRegistry.withDialect(Dialects.getOpenApi31(), builder -> builder.schemas(Map.of(DOCUMENT_URI, yaml)));
+    }
+
+    List<Operation> listOperations() {
+        List<Operation> operations = new ArrayList<>();
+        document.required("paths").forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+            if (operation.has("responses")) {
+                Set<String> tags = Set.copyOf(operation.required("tags").valueStream().map(JsonNode::asString).toList());
+                operations.add(new Operation(method.toUpperCase(Locale.ROOT), path, tags));
+            }
+        }));
+        return operations;
+    }
+
+    boolean hasParameterValues(Operation operation) {
+        return PATH_PARAMETER.matcher(operation.path).results().allMatch(name -> pathParameters.containsKey(name.group(1)));
+    }
+
+    boolean wasChecked(Operation operation) {
+        return checkedOperations.contains(operation.method + operation.path);
+    }
+
+    /** Sends a valid request, and asserts that it gets {@code expectedStatus} and the documented body. */
+    ApiResponse checkExchange(ApiClient api, String method, String path, @Nullable Object body, int expectedStatus) {
+        if (body != null) {
+            String requestBody = resolveReference(getPointer(method, path) + "/requestBody");
+            assertValid(requestBody + "/content/application~1json/schema", Json.MAPPER.valueToTree(body));
+        }
+        ApiResponse response = checkResponse(api, method, path, body);
+        assertThat(response.status()).as("%s", response).isEqualTo(expectedStatus);
+        return response;
+    }
+
+    /** Sends any request, and asserts that the status, content type and body of its response are documented. */
+    ApiResponse checkResponse(ApiClient api, String method, String path, @Nullable Object body) {
+        String target = PATH_PARAMETER.matcher(path).replaceAll(name -> pathParameters.getOrDefault(name.group(1), UNUSED_ID));
+        ApiResponse response = api.sendRequest(method, target, body, Map.of("Idempotency-Key", pathParameters.get("sku")));
+        checkedOperations.add(method + path);
+
+        String responses = getPointer(method, path) + "/responses/";
+        boolean isListed = response.isSuccess() || !document.at(responses + response.status()).isMissingNode();
+        String description = resolveReference(responses + (isListed ? response.status() : "default"));
+        if (document.at(description).has("content")) {
+            String mediaType = response.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
+            String content = resolveReference(description + "/content/" + escapeKey(mediaType));
+            if (mediaType.endsWith("json")) {
+                assertValid(content + "/schema", response.parseJson());
+            }
+        }
+        return response;
+    }
+
+    private void assertValid(String schemaPointer, JsonNode value) {
+        assertThat(schemas.getSchema(SchemaLocation.of(DOCUMENT_URI + "#" + schemaPointer)).validate(value))
+                .as("violations of %s by %s", schemaPointer, value)
+                .isEmpty();
+    }
+
+    private String resolveReference(String pointer) {
+        JsonNode node = document.at(pointer);
+        assertThat(node.isMissingNode()).as("the document lacks %s", pointer).isFalse();
+        return node.has("$ref") ? node.path("$ref").asString().substring(1) : pointer;
+    }
+
+    private static String getPointer(String method, String path) {
+        return "/paths/" + escapeKey(path) + "/" + method.toLowerCase(Locale.ROOT);
+    }
+
+    private static String escapeKey(String key) {
+        return key.replace("/", "~1");
+    }
+}

@@ -1,0 +1,116 @@
+package com.valmere.escrow.systemtests;
+
+import java.util.Set;
+import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.cluster.api.ApiClient;
+import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.systemtests.OpenApiChecker.Operation;
+import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The running servers implement every operation of the OpenAPI file that they serve, as it describes them. */
+@ExtendWith(ChainExtension.class)
+class OpenApiTest {
+    private static final int STORE = 2;
+
+    private OpenApiChecker checker;
+    private ApiClient hubs;
+    private Till till;
+    private String sku;
+    private String account;
+
+    @BeforeEach
+    void readDocument(TestChain chain) {
+        hubs = chain.getHubs().api();
+        till = chain.createTill(STORE);
+        sku = chain.createItem(3_000);
+        account = chain.createAccount(500, STORE);
+        String document = hubs.sendRequest("GET", "/openapi.yaml", null).getText();
+        assertThat(till.getApi().sendRequest("GET", "/openapi.yaml", null).getText()).isEqualTo(document);
+        checker = new OpenApiChecker(
+                document,
+                Map.of("sku", sku, "account", account, "store", "" + STORE, "till", till.getName(), "sequence", "1"));
+    }
+
+    @Test
+    void everyOperationAnswersAsDocumented(TestChain chain) throws IOException {
+        checkTillWrites();
+        checkHubWrites();
+        chain.waitUntilMerged(STORE);
+
+        for (Operation operation : checker.listOperations()) {
+            if (operation.tags().contains("store") || operation.tags().contains("node")) {
+                checkRemainingOperation(till.getApi(), operation);
+            }
+            if (!operation.tags().equals(Set.of("store"))) {
+                checkRemainingOperation(hubs, operation);
+            }
+        }
+
+        chain.partitionStore(STORE);
+        checkWrite("/v1/gift-cards", Map.of("amount", 100), 409);
+        checker.checkExchange(till.getApi(), "GET", "/v1/accounts/{account}", null, 200);
+    }
+
+    private void checkTillWrites() {
+        Map<String, ?> lines = Map.of("lines", List.of(Map.of("sku", sku, "quantity", 2, "unit_price", 149)));
+        Map<String, ?> original = Map.of("store", STORE, "till", till.getName(), "sequence", 1);
+        checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "account", account, "earn_points", 5, "redeem_points", 9, "reference", "R-1"), 201);
+        checkWrite("/v1/sales", lines, 201);
+        checkWrite("/v1/voids", Map.of("original", Map.of("till", till.getName(), "sequence", 2)), 201);
+        checkWrite("/v1/returns", Map.of("lines", lines.get("lines"), "original", original, "restock", false), 201);
+        checkWrite("/v1/deliveries", lines, 201);
+        checkWrite("/v1/write-offs", lines, 201);
+        checkWrite("/v1/accounts", Map.of("account", TestChain.createUniqueNumber()), 201);
+        checkWrite("/v1/accounts", Map.of("account", account), 409);
+        checkWrite("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900), 202);
+        checkWrite("/v1/sales", Map.of("lines", List.of(Till.createLine(sku, 5_000))), 409);
+        checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "sequence", 1), 422);
+        String code = checkWrite("/v1/gift-cards", Map.of("amount", 2_500), 201).parseJson().required("code").asString();
+        checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "gift_card", Map.of("code", code, "amount", 298)), 201);
+        checker.checkExchange(till.getApi(), "POST", "/v1/gift-cards/lookup", Map.of("code", code), 200);
+        checker.checkExchange(till.getApi(), "POST", "/v1/prefetch", lines, 202);
+    }
+
+    private void checkHubWrites() {
+        checker.checkExchange(hubs, "PUT", "/v1/items/{sku}", Map.of("name", "Pen", "oversell_limit", 0), 200);
+        checker.checkExchange(hubs, "POST", "/v1/items/{sku}/adjustments", Map.of("quantity", 30, "reason", "count"), 201);
+        checker.checkExchange(hubs, "PUT", "/v1/stores/{store}", null, 200);
+        checkImport("products", Map.of("sku", sku, "name", "Pen", "unit", "each", "stock", 1));
+        checkImport("accounts", Map.of("account", account, "points", 1, "home_store", STORE));
+        checkImport("demand", Map.of("store", STORE, "sku", sku, "units_per_day", 2.5));
+    }
+
+    /** A read must succeed. A write that the test does not make gets an unknown field, which must change nothing. */
+    private void checkRemainingOperation(ApiClient api, Operation operation) {
+        if (operation.method().equals("GET") && checker.hasParameterValues(operation)) {
+            checker.checkExchange(api, "GET", operation.path(), null, 200);
+        } else if (!checker.wasChecked(operation)) {
+            Object body = operation.method().equals("GET") ? null : Map.of("unknown_field", 1);
+            ApiResponse response = checker.checkResponse(api, operation.method(), operation.path(), body);
+            assertThat(response.status()).as("%s", response).isIn(400, 404, 409);
+            assertThat(response.getProblemCode()).as("%s", response).isNotEqualTo(getUnknownPathCode(api));
+        }
+    }
+
+    private static String getUnknownPathCode(ApiClient api) {
+        return api.sendRequest("GET", "/v1/no-such-path", null).getProblemCode();
+    }
+
+    private ApiResponse checkWrite(String path, Map<String, ?> fields, int expectedStatus) {
+        return checker.checkExchange(till.getApi(), "POST", path, till.createBody(fields), expectedStatus);
+    }
+
+    private void checkImport(String subject, Map<String, ?> row) {
+        checker.checkExchange(hubs, "POST", "/v1/imports/" + subject, Map.of("rows", List.of(row)), 200);
+    }
+}
