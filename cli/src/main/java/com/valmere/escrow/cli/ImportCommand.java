@@ -111,7 +111,10 @@ final class ImportCommand extends BaseCommand {
 
     private void printReport(Report report) {
         if (report.isDryRun) {
-            getOutput().printf("The file is valid: %s of %s. Nothing was imported.%n", formatRows(report.rowCount), subject);
+            getOutput()
+                    .printf(
+                            "The file is valid: %s of %s. Nothing was imported.%n",
+                            formatRows(report.rowCount), subject);
         } else {
             getOutput().printf("Imported %s of %s.%n", formatRows(report.appliedCount), subject);
         }

@@ -18,8 +18,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(ChainExtension.class)
 class BadInputTest {
     /** Each line has a path, the field that the problem must name, and a body. */
-    private static final String BAD_STORE_REQUESTS =
-            """
+    private static final String BAD_STORE_REQUESTS = """
             /v1/sales | till | {"sequence":1,"lines":[LINE]}
             /v1/sales | sequence | {"till":TILL,"sequence":-1,"lines":[LINE]}
             /v1/sales | sequence | {"till":TILL,"sequence":"1","lines":[LINE]}
@@ -54,13 +53,24 @@ class BadInputTest {
         for (String malformedBody : List.of("", "{", "[]", "null", "{} {}", "[".repeat(5_000))) {
             assertProblem(postText(till.getApi(), "/v1/sales", malformedBody), 400, "");
         }
-        ApiResponse longBasket = till.getApi().sendRequest("POST", "/v1/sales",
-                Map.of("till", till.getName(), "sequence", 1, "lines", Collections.nCopies(1_001, Till.createLine(sku, 1))));
+        ApiResponse longBasket = till.getApi()
+                .sendRequest(
+                        "POST",
+                        "/v1/sales",
+                        Map.of(
+                                "till",
+                                till.getName(),
+                                "sequence",
+                                1,
+                                "lines",
+                                Collections.nCopies(1_001, Till.createLine(sku, 1))));
         assertThat(longBasket.status()).isIn(400, 413);
         assertProblem(longBasket, longBasket.status(), "1000");
 
         assertThat(till.getSlice(sku)).isEqualTo(slice);
-        assertThat(till.sellItem(sku, 1).status()).as("sequence 1 is still unused").isEqualTo(201);
+        assertThat(till.sellItem(sku, 1).status())
+                .as("sequence 1 is still unused")
+                .isEqualTo(201);
     }
 
     @Test
@@ -71,9 +81,15 @@ class BadInputTest {
         Map<String, String> key = Map.of("Idempotency-Key", sku);
         assertProblem(hubs.sendRequest("PUT", item, Map.of("oversell_limit", -5)), 400, "oversell_limit");
         assertProblem(hubs.sendRequest("PUT", item, Map.of("blocked", "yes")), 400, "blocked");
-        assertProblem(hubs.sendRequest("POST", item + "/adjustments", Map.of("quantity", 1, "reason", "count")), 400, "Idempotency-Key");
+        assertProblem(
+                hubs.sendRequest("POST", item + "/adjustments", Map.of("quantity", 1, "reason", "count")),
+                400,
+                "Idempotency-Key");
         assertProblem(hubs.sendRequest("POST", item + "/adjustments", Map.of("reason", "count"), key), 400, "quantity");
-        assertProblem(hubs.sendRequest("POST", item + "/adjustments", Map.of("quantity", -901, "reason", "count"), key), 409, "");
+        assertProblem(
+                hubs.sendRequest("POST", item + "/adjustments", Map.of("quantity", -901, "reason", "count"), key),
+                409,
+                "");
         assertProblem(hubs.sendRequest("GET", "/v1/compensations?limit=0", null), 400, "limit");
         assertProblem(hubs.sendRequest("GET", "/v1/stores/one/operations", null), 400, "store");
         assertProblem(hubs.sendRequest("GET", item + "?consistency=any", null), 400, "consistency");
@@ -86,11 +102,15 @@ class BadInputTest {
         String sku = chain.createItem(900);
         Till till = chain.createTill(1);
         Map<String, ?> sale = till.createBody(Map.of("lines", List.of(Till.createLine(sku, 1))));
-        for (String token : List.of("wrong", chain.getClient().getTillToken(2), chain.getClient().getAdminToken())) {
-            assertDenied(till.getApi().sendRequest("POST", "/v1/sales", sale, Map.of("Authorization", "Bearer " + token)));
+        for (String token : List.of(
+                "wrong", chain.getClient().getTillToken(2), chain.getClient().getAdminToken())) {
+            assertDenied(
+                    till.getApi().sendRequest("POST", "/v1/sales", sale, Map.of("Authorization", "Bearer " + token)));
         }
         for (String token : List.of("wrong", chain.getClient().getTillToken(1))) {
-            assertDenied(chain.getHubs().api().sendRequest("GET", "/v1/items/" + sku, null, Map.of("Authorization", "Bearer " + token)));
+            assertDenied(chain.getHubs()
+                    .api()
+                    .sendRequest("GET", "/v1/items/" + sku, null, Map.of("Authorization", "Bearer " + token)));
         }
         assertProblem(till.getApi().sendRequest("GET", "/v1/operations/" + till.getName() + "/1", null), 404, "");
     }

@@ -25,18 +25,17 @@ class CommandErrorTest {
 
     @Test
     void everyCommandHasHelpWithExamples() {
-        for (CommandLine command : listCommands(EscrowCommand.createCommandLine()).toList()) {
+        for (CommandLine command :
+                listCommands(EscrowCommand.createCommandLine()).toList()) {
             String name = command.getCommandSpec().qualifiedName();
-            Object[] arguments = Stream.of((name + " --help").split(" ")).skip(1).toArray();
+            Object[] arguments =
+                    Stream.of((name + " --help").split(" ")).skip(1).toArray();
             assertThat(runEscrow(arguments).requireSuccess()).contains("Usage: " + name, "Examples:");
         }
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            textBlock =
-                    """
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
                     clutser                                     | Did you mean: escrow cluster
                     cluster                                     | Missing required subcommand
                     cluster up                                  | --dir
@@ -87,15 +86,21 @@ class CommandErrorTest {
             Path file = Files.writeString(directory.resolve("products.csv"), "sku,name,unit,stock\nA,Pen,each,1\n");
             assertThat(runEscrow("import", "products", "--dir", directory, file).requireFailure(1))
                     .contains("stopped", "escrow cluster up");
-            assertThat(runEscrow("cluster", "cut", "--dir", directory, "--stores", 1).requireFailure(1))
+            assertThat(runEscrow("cluster", "cut", "--dir", directory, "--stores", 1)
+                            .requireFailure(1))
                     .contains("stopped", "escrow cluster up");
-            assertThat(runEscrow("cluster", "heal", "--dir", directory, "--stores", 2).requireFailure(1))
+            assertThat(runEscrow("cluster", "heal", "--dir", directory, "--stores", 2)
+                            .requireFailure(1))
                     .contains("has no store 2");
-            assertThat(runEscrow("cluster", "stop", "--dir", directory, "store-2-1").requireFailure(1))
+            assertThat(runEscrow("cluster", "stop", "--dir", directory, "store-2-1")
+                            .requireFailure(1))
                     .contains("has no node store-2-1");
-            assertThat(runEscrow("cluster", "up", "--dir", directory, "--shards", 3).requireFailure(1))
+            assertThat(runEscrow("cluster", "up", "--dir", directory, "--shards", 3)
+                            .requireFailure(1))
                     .contains("has 2 shards");
-            assertThat(runEscrow("cluster", "status", "--dir", directory, "--json").parseJson().path("nodes"))
+            assertThat(runEscrow("cluster", "status", "--dir", directory, "--json")
+                            .parseJson()
+                            .path("nodes"))
                     .hasSize(9)
                     .allMatch(node -> node.required("pid").isNull());
             runEscrow("cluster", "down", "--dir", directory).requireSuccess();

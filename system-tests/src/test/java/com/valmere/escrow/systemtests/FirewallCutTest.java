@@ -46,7 +46,8 @@ class FirewallCutTest {
             network = hosts;
             chain = deployment;
             waitForMode("connected");
-            Path products = Files.writeString(directory.resolve("products.csv"), "sku,name,unit,stock\n" + SKU + ",Pen,each," + STOCK);
+            Path products = Files.writeString(
+                    directory.resolve("products.csv"), "sku,name,unit,stock\n" + SKU + ",Pen,each," + STOCK);
             chain.runCommand("import", "products", products).requireSuccess();
 
             sellInPartition(() -> network.cutBetween(STORE_HOSTS, HUB_HOSTS));
@@ -91,10 +92,13 @@ class FirewallCutTest {
         List<Integer> leaders = new ArrayList<>();
         waitUntilAsserted(() -> {
             leaders.clear();
-            STORE_HOSTS.stream().filter(host -> getStatus(host).path("is_leader").asBoolean(false)).forEach(leaders::add);
+            STORE_HOSTS.stream()
+                    .filter(host -> getStatus(host).path("is_leader").asBoolean(false))
+                    .forEach(leaders::add);
             assertThat(leaders).hasSize(1);
         });
-        List<Integer> followers = STORE_HOSTS.stream().filter(host -> !leaders.contains(host)).toList();
+        List<Integer> followers =
+                STORE_HOSTS.stream().filter(host -> !leaders.contains(host)).toList();
         network.cutBetween(leaders, followers);
         assertThat(sendSale(leaders.getFirst(), saleCount + 1).status()).isIn(0, 503);
         sellItems(followers);
@@ -118,12 +122,14 @@ class FirewallCutTest {
         for (int index = 0; index < SALES_PER_STEP; index++) {
             long sequence = ++saleCount;
             int host = hosts.get(index % hosts.size());
-            waitUntilAsserted(() -> assertThat(sendSale(host, sequence).status()).isEqualTo(201));
+            waitUntilAsserted(
+                    () -> assertThat(sendSale(host, sequence).status()).isEqualTo(201));
         }
     }
 
     private Answer sendSale(int host, long sequence) {
-        return chain.sendRequest(host, "/v1/sales", Map.of("till", 1, "sequence", sequence, "lines", List.of(Till.createLine(SKU, 1))));
+        return chain.sendRequest(
+                host, "/v1/sales", Map.of("till", 1, "sequence", sequence, "lines", List.of(Till.createLine(SKU, 1))));
     }
 
     private void healAndWaitForMerge() {
@@ -133,13 +139,18 @@ class FirewallCutTest {
     }
 
     private void waitUntilSold(int hubHost) {
-        waitUntilAsserted(() -> assertThat(chain.sendRequest(hubHost, ITEM_PATH, null).body().path("sold").asLong(-1))
+        waitUntilAsserted(() -> assertThat(chain.sendRequest(hubHost, ITEM_PATH, null)
+                        .body()
+                        .path("sold")
+                        .asLong(-1))
                 .as("sold, at hub %d", hubHost)
                 .isEqualTo(saleCount));
     }
 
     private void waitForMode(String mode) {
-        waitUntilAsserted(() -> assertThat(getStatus(STORE_HOSTS.getFirst()).path("mode").asString("")).isEqualTo(mode));
+        waitUntilAsserted(
+                () -> assertThat(getStatus(STORE_HOSTS.getFirst()).path("mode").asString(""))
+                        .isEqualTo(mode));
     }
 
     private JsonNode getStatus(int host) {
@@ -147,8 +158,11 @@ class FirewallCutTest {
     }
 
     private void assertHistory(int hubHost) {
-        waitUntilAsserted(() -> assertThat(chain.sendRequest(hubHost, "/v1/stores/1/operations?limit=1000", null).body().path("operations"))
+        waitUntilAsserted(() -> assertThat(chain.sendRequest(hubHost, "/v1/stores/1/operations?limit=1000", null)
+                        .body()
+                        .path("operations"))
                 .map(operation -> operation.required("sequence").asLong())
-                .containsExactlyElementsOf(LongStream.rangeClosed(1, saleCount).boxed().toList()));
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(1, saleCount).boxed().toList()));
     }
 }

@@ -11,10 +11,9 @@ import com.valmere.escrow.runtime.http.Json;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -37,22 +36,31 @@ final class OpenApiChecker {
     OpenApiChecker(String yaml, Map<String, String> pathParameters) {
         this.document = new YAMLMapper().readTree(yaml);
         this.pathParameters = pathParameters;
-        this.schemas = SchemaRegistry.withDialect(Dialects.getOpenApi31(), builder -> builder.schemas(Map.of(DOCUMENT_URI, yaml)));
+        this.schemas = SchemaRegistry.withDialect(
+                Dialects.getOpenApi31(), builder -> builder.schemas(Map.of(DOCUMENT_URI, yaml)));
     }
 
     List<Operation> listOperations() {
         List<Operation> operations = new ArrayList<>();
-        document.required("paths").forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
-            if (operation.has("responses")) {
-                Set<String> tags = Set.copyOf(operation.required("tags").valueStream().map(JsonNode::asString).toList());
-                operations.add(new Operation(method.toUpperCase(Locale.ROOT), path, tags));
-            }
-        }));
+        document.required("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    if (operation.has("responses")) {
+                        Set<String> tags = Set.copyOf(operation
+                                .required("tags")
+                                .valueStream()
+                                .map(JsonNode::asString)
+                                .toList());
+                        operations.add(new Operation(method.toUpperCase(Locale.ROOT), path, tags));
+                    }
+                }));
         return operations;
     }
 
     boolean hasParameterValues(Operation operation) {
-        return PATH_PARAMETER.matcher(operation.path).results().allMatch(name -> pathParameters.containsKey(name.group(1)));
+        return PATH_PARAMETER
+                .matcher(operation.path)
+                .results()
+                .allMatch(name -> pathParameters.containsKey(name.group(1)));
     }
 
     boolean wasChecked(Operation operation) {
@@ -72,15 +80,19 @@ final class OpenApiChecker {
 
     /** Sends any request, and asserts that the status, content type and body of its response are documented. */
     ApiResponse checkResponse(ApiClient api, String method, String path, @Nullable Object body) {
-        String target = PATH_PARAMETER.matcher(path).replaceAll(name -> pathParameters.getOrDefault(name.group(1), UNUSED_ID));
-        ApiResponse response = api.sendRequest(method, target, body, Map.of("Idempotency-Key", pathParameters.get("sku")));
+        String target =
+                PATH_PARAMETER.matcher(path).replaceAll(name -> pathParameters.getOrDefault(name.group(1), UNUSED_ID));
+        ApiResponse response =
+                api.sendRequest(method, target, body, Map.of("Idempotency-Key", pathParameters.get("sku")));
         checkedOperations.add(method + path);
 
         String responses = getPointer(method, path) + "/responses/";
-        boolean isListed = response.isSuccess() || !document.at(responses + response.status()).isMissingNode();
+        boolean isListed = response.isSuccess()
+                || !document.at(responses + response.status()).isMissingNode();
         String description = resolveReference(responses + (isListed ? response.status() : "default"));
         if (document.at(description).has("content")) {
-            String mediaType = response.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
+            String mediaType =
+                    response.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
             String content = resolveReference(description + "/content/" + escapeKey(mediaType));
             if (mediaType.endsWith("json")) {
                 assertValid(content + "/schema", response.parseJson());
@@ -90,7 +102,8 @@ final class OpenApiChecker {
     }
 
     private void assertValid(String schemaPointer, JsonNode value) {
-        assertThat(schemas.getSchema(SchemaLocation.of(DOCUMENT_URI + "#" + schemaPointer)).validate(value))
+        assertThat(schemas.getSchema(SchemaLocation.of(DOCUMENT_URI + "#" + schemaPointer))
+                        .validate(value))
                 .as("violations of %s by %s", schemaPointer, value)
                 .isEmpty();
     }

@@ -1,7 +1,5 @@
 package com.valmere.escrow.systemtests;
 
-import java.util.Set;
-import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.api.ApiClient;
@@ -13,6 +11,7 @@ import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -35,7 +34,8 @@ class OpenApiTest {
         sku = chain.createItem(3_000);
         account = chain.createAccount(500, STORE);
         String document = hubs.sendRequest("GET", "/openapi.yaml", null).getText();
-        assertThat(till.getApi().sendRequest("GET", "/openapi.yaml", null).getText()).isEqualTo(document);
+        assertThat(till.getApi().sendRequest("GET", "/openapi.yaml", null).getText())
+                .isEqualTo(document);
         checker = new OpenApiChecker(
                 document,
                 Map.of("sku", sku, "account", account, "store", "" + STORE, "till", till.getName(), "sequence", "1"));
@@ -64,7 +64,20 @@ class OpenApiTest {
     private void checkTillWrites() {
         Map<String, ?> lines = Map.of("lines", List.of(Map.of("sku", sku, "quantity", 2, "unit_price", 149)));
         Map<String, ?> original = Map.of("store", STORE, "till", till.getName(), "sequence", 1);
-        checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "account", account, "earn_points", 5, "redeem_points", 9, "reference", "R-1"), 201);
+        checkWrite(
+                "/v1/sales",
+                Map.of(
+                        "lines",
+                        lines.get("lines"),
+                        "account",
+                        account,
+                        "earn_points",
+                        5,
+                        "redeem_points",
+                        9,
+                        "reference",
+                        "R-1"),
+                201);
         checkWrite("/v1/sales", lines, 201);
         checkWrite("/v1/voids", Map.of("original", Map.of("till", till.getName(), "sequence", 2)), 201);
         checkWrite("/v1/returns", Map.of("lines", lines.get("lines"), "original", original, "restock", false), 201);
@@ -75,15 +88,22 @@ class OpenApiTest {
         checkWrite("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900), 202);
         checkWrite("/v1/sales", Map.of("lines", List.of(Till.createLine(sku, 5_000))), 409);
         checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "sequence", 1), 422);
-        String code = checkWrite("/v1/gift-cards", Map.of("amount", 2_500), 201).parseJson().required("code").asString();
-        checkWrite("/v1/sales", Map.of("lines", lines.get("lines"), "gift_card", Map.of("code", code, "amount", 298)), 201);
+        String code = checkWrite("/v1/gift-cards", Map.of("amount", 2_500), 201)
+                .parseJson()
+                .required("code")
+                .asString();
+        checkWrite(
+                "/v1/sales",
+                Map.of("lines", lines.get("lines"), "gift_card", Map.of("code", code, "amount", 298)),
+                201);
         checker.checkExchange(till.getApi(), "POST", "/v1/gift-cards/lookup", Map.of("code", code), 200);
         checker.checkExchange(till.getApi(), "POST", "/v1/prefetch", lines, 202);
     }
 
     private void checkHubWrites() {
         checker.checkExchange(hubs, "PUT", "/v1/items/{sku}", Map.of("name", "Pen", "oversell_limit", 0), 200);
-        checker.checkExchange(hubs, "POST", "/v1/items/{sku}/adjustments", Map.of("quantity", 30, "reason", "count"), 201);
+        checker.checkExchange(
+                hubs, "POST", "/v1/items/{sku}/adjustments", Map.of("quantity", 30, "reason", "count"), 201);
         checker.checkExchange(hubs, "PUT", "/v1/stores/{store}", null, 200);
         checkImport("products", Map.of("sku", sku, "name", "Pen", "unit", "each", "stock", 1));
         checkImport("accounts", Map.of("account", account, "points", 1, "home_store", STORE));

@@ -25,7 +25,8 @@ public final class NamespaceChain implements AutoCloseable {
     public static final List<Integer> HUB_HOSTS = List.of(1, 2, 3);
     public static final List<Integer> STORE_HOSTS = List.of(4, 5, 6);
 
-    private static final List<Integer> ALL_HOSTS = Stream.concat(HUB_HOSTS.stream(), STORE_HOSTS.stream()).toList();
+    private static final List<Integer> ALL_HOSTS =
+            Stream.concat(HUB_HOSTS.stream(), STORE_HOSTS.stream()).toList();
     private static final int REQUEST_TIMEOUT_SECONDS = 10;
 
     /** {@code status} is 0 if there was no response. */
@@ -38,16 +39,29 @@ public final class NamespaceChain implements AutoCloseable {
     public NamespaceChain(NamespaceNetwork network, Path parentDirectory) throws IOException {
         this.network = network;
         directory = new DeploymentDirectory(parentDirectory.resolve("operator"));
-        runEscrow("init", "--dir", directory.root(), "--stores", 1, "--shards", 1,
-                        "--hub-hosts", joinAddresses(HUB_HOSTS), "--store-hosts", joinAddresses(STORE_HOSTS))
+        runEscrow(
+                        "init",
+                        "--dir",
+                        directory.root(),
+                        "--stores",
+                        1,
+                        "--shards",
+                        1,
+                        "--hub-hosts",
+                        joinAddresses(HUB_HOSTS),
+                        "--store-hosts",
+                        joinAddresses(STORE_HOSTS))
                 .requireSuccess();
         client = new DeploymentClient(directory);
         ParallelTasks.runAll(ALL_HOSTS, ALL_HOSTS.size(), host -> {
             String address = NamespaceNetwork.getAddress(host);
             Path hostDirectory = parentDirectory.resolve(address);
-            runEscrow("host", "export", "--dir", directory.root(), "--host", address, "--to", hostDirectory).requireSuccess();
-            runEscrow("host", "format", "--dir", hostDirectory, "--host", address).requireSuccess();
-            network.runOnHost(host, Distribution.buildCommand("host", "start", "--dir", hostDirectory, "--host", address))
+            runEscrow("host", "export", "--dir", directory.root(), "--host", address, "--to", hostDirectory)
+                    .requireSuccess();
+            runEscrow("host", "format", "--dir", hostDirectory, "--host", address)
+                    .requireSuccess();
+            network.runOnHost(
+                            host, Distribution.buildCommand("host", "start", "--dir", hostDirectory, "--host", address))
                     .requireSuccess();
         });
     }
@@ -65,10 +79,12 @@ public final class NamespaceChain implements AutoCloseable {
         NodeId node = isHub ? NodeId.ofHub(host, 1) : NodeId.ofStore(1, STORE_HOSTS.indexOf(host) + 1);
         List<String> command = new ArrayList<>(List.of("curl", "--silent", "--noproxy", "*"));
         command.addAll(List.of("--max-time", "" + REQUEST_TIMEOUT_SECONDS, "--write-out", "%{stderr}%{http_code}"));
-        command.addAll(List.of("--cacert", directory.getAuthorityCertificatesFile().toString()));
+        command.addAll(
+                List.of("--cacert", directory.getAuthorityCertificatesFile().toString()));
         command.addAll(List.of("--oauth2-bearer", isHub ? client.getAdminToken() : client.getTillToken(1)));
         if (body != null) {
-            command.addAll(List.of("--header", "Content-Type: application/json", "--data", Json.MAPPER.writeValueAsString(body)));
+            command.addAll(List.of(
+                    "--header", "Content-Type: application/json", "--data", Json.MAPPER.writeValueAsString(body)));
         }
         command.add(client.getDeployment().getNode(node).getUrl() + path);
         CommandResult result = network.runOnHost(host, new ProcessBuilder(command));

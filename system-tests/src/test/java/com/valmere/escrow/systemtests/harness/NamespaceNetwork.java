@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 public final class NamespaceNetwork implements AutoCloseable {
     private static final int SWITCH = 0;
 
-    private final String namePrefix = "escrow-" + ProcessHandle.current().pid() + "-" + TestChain.createUniqueNumber() + "-";
+    private final String namePrefix =
+            "escrow-" + ProcessHandle.current().pid() + "-" + TestChain.createUniqueNumber() + "-";
     private final List<String> namespaces = new ArrayList<>();
     private final Thread shutdownHook = new Thread(this::deleteNamespaces);
     private final int hostCount;
@@ -23,7 +24,9 @@ public final class NamespaceNetwork implements AutoCloseable {
     public NamespaceNetwork(int hostCount) {
         this.hostCount = hostCount;
         CommandResult probe = CommandResult.runProcess(new ProcessBuilder(
-                "sh", "-c", "command -v curl && unshare --net --mount sh -c 'ip link add type bridge && nft add table ip t'"));
+                "sh",
+                "-c",
+                "command -v curl && unshare --net --mount sh -c 'ip link add type bridge && nft add table ip t'"));
         assumeTrue(
                 probe.exitCode() == 0,
                 "firewall cuts need root, and the packages iproute2, nftables and curl: " + probe.errorOutput());
@@ -33,7 +36,10 @@ public final class NamespaceNetwork implements AutoCloseable {
         runIp(SWITCH, "link add name bridge0 up type bridge");
         for (int host = 1; host <= hostCount; host++) {
             addNamespace(host);
-            runIp(SWITCH, "link add name port%d up master bridge0 type veth peer name eth0 netns %s".formatted(host, getName(host)));
+            runIp(
+                    SWITCH,
+                    "link add name port%d up master bridge0 type veth peer name eth0 netns %s"
+                            .formatted(host, getName(host)));
             runIp(host, "address add " + getAddress(host) + "/24 dev eth0");
             runIp(host, "link set eth0 up");
             runIp(host, "link set lo up");
@@ -76,7 +82,8 @@ public final class NamespaceNetwork implements AutoCloseable {
 
     private void deleteNamespaces() {
         for (String namespace : namespaces) {
-            runCommand("ip", "netns", "pids", namespace).lines()
+            runCommand("ip", "netns", "pids", namespace)
+                    .lines()
                     .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
                     .forEach(ProcessHandle::destroyForcibly);
             runCommand("ip", "netns", "delete", namespace);

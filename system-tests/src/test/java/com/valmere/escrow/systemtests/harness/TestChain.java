@@ -11,6 +11,8 @@ import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.local.LocalLinks;
 import com.valmere.escrow.cluster.local.LocalNetwork;
 import com.valmere.escrow.cluster.local.TemporaryCluster;
+import com.valmere.escrow.cluster.supplier.StandInSupplier;
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
 import java.io.IOException;
@@ -35,14 +37,19 @@ public final class TestChain implements AutoCloseable {
     private static final Path LOG_ARCHIVE = Path.of("target", "chain-logs");
     private static final AtomicLong LAST_UNIQUE_NUMBER = new AtomicLong(7_000_000);
 
+    private final Path supplierDirectory;
+    private final StandInSupplier supplier;
     private final TemporaryCluster temporaryCluster;
     private final LocalCluster cluster;
     private final DeploymentClient client;
 
     private TestChain(int storeCount, boolean hasStoreProxies) throws IOException {
+        supplierDirectory = Files.createTempDirectory("escrow-supplier-");
+        supplier = StandInSupplier.start(0, supplierDirectory.resolve("charges.jsonl"), true);
         temporaryCluster = new TemporaryCluster(
                 Path.of(System.getProperty("java.io.tmpdir")),
-                new ChainSettings(SHARD_COUNT, storeCount, Timeouts.DEFAULT, null, null),
+                new ChainSettings(
+                        SHARD_COUNT, storeCount, Timeouts.DEFAULT, Receiver.ofDeduplicating(supplier.getUrl()), null),
                 basePort -> new LocalNetwork(basePort, 0, 0, hasStoreProxies));
         cluster = temporaryCluster.getCluster();
         client = cluster.openClient();
@@ -79,6 +86,11 @@ public final class TestChain implements AutoCloseable {
 
     public DeploymentClient getClient() {
         return client;
+    }
+
+    /** Returns the receiver of the chain's supplier charges, which deduplicates by their idempotency keys. */
+    public StandInSupplier getSupplier() {
+        return supplier;
     }
 
     /** Returns a client of all hub nodes. */
@@ -165,9 +177,10 @@ public final class TestChain implements AutoCloseable {
         runCommand("audit").requireSuccess();
     }
 
-    /** Heals every cut, restores every link's shape, and restarts every stopped node. */
+    /** Restores every link and the supplier's behavior, and restarts every stopped node. */
     void restoreAll() throws IOException {
         getLinks().resetShapes(getLinks().getConditions().shapes().keySet());
+        supplier.setBehavior(_ -> StandInSupplier.Behavior.ACCEPT);
         cluster.startAll();
     }
 
@@ -211,5 +224,11 @@ public final class TestChain implements AutoCloseable {
     public void close() {
         client.close();
         temporaryCluster.close();
+        try {
+            supplier.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        deleteDirectory(supplierDirectory);
     }
 }
