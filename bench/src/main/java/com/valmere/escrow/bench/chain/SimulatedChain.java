@@ -1,0 +1,125 @@
+package com.valmere.escrow.bench.chain;
+
+import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.SimulatedCluster;
+import com.valmere.escrow.simulation.SingleReplica;
+import com.valmere.escrow.simulator.Simulator;
+import com.valmere.escrow.store.StoreSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * A chain on virtual time, run by the calling thread. The hubs are complete, with Raft; each store is one production
+ * node on a {@link SingleReplica}. Computation takes no virtual time, so latencies show only waits for the network.
+ */
+public final class SimulatedChain implements Chain, ChainClient {
+    private static final long NANOS_PER_MICRO = 1_000;
+    private static final long AWAIT_TIMEOUT_MS = Duration.ofDays(7).toMillis();
+    private static final Receiver SUPPLIER = Receiver.ofDeduplicating(URI.create("http://supplier.invalid/"));
+
+    private final Simulator simulator;
+    private final int storeCount;
+    private final BitSet cutStores = new BitSet();
+
+    /** Starts every node. The stores connect as time passes. */
+    public SimulatedChain(long seed, int storeCount, int shardCount) {
+        this.simulator = new Simulator(seed, shardCount);
+        this.storeCount = storeCount;
+        HttpSender supplier = (_, _, _) -> CompletableFuture.completedFuture(new HttpSender.Answered(200));
+        SimulatedCluster cluster = new SimulatedCluster(
+                simulator,
+                new HubSettings(storeCount, SUPPLIER, null, supplier),
+                StoreSettings.DEFAULT,
+                storeCount,
+                1,
+                SimulatedChain::createReplicaFactory);
+        simulator.getNetwork().cutOneWay((sender, recipient) -> isCut(sender) || isCut(recipient));
+        // Stores that start in step would report in step.
+        RandomGenerator random = simulator.createRandom();
+        for (NodeId id : cluster.getNodeIds()) {
+            simulator.schedule(
+                    random.nextLong(simulator.getTimeouts().reportIntervalMs()), () -> cluster.startNode(id));
+        }
+        simulator.runFor(simulator.getTimeouts().reportIntervalMs());
+    }
+
+    @Override
+    public int getStoreCount() {
+        return storeCount;
+    }
+
+    @Override
+    public int getShardCount() {
+        return simulator.getShardCount();
+    }
+
+    @Override
+    public List<ChainClient> getClients() {
+        return List.of(this);
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> future) {
+        simulator.runUntil(future::isDone, AWAIT_TIMEOUT_MS);
+        return future.join();
+    }
+
+    @Override
+    public void setCut(List<Integer> stores, boolean isCut) {
+        stores.forEach(store -> cutStores.set(store, isCut));
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public long getTimeNs() {
+        return simulator.getTimeUs() * NANOS_PER_MICRO;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        simulator.scheduleAt(simulator.getTimeUs() + Math.ceilDiv(delayNs, NANOS_PER_MICRO), task);
+    }
+
+    @Override
+    public CompletableFuture<Reply> send(NodeId node, Call call) {
+        NodeId target = node.role() == NodeId.Role.STORE ? NodeId.ofStore(node.group(), 1) : node;
+        String idempotencyKey = call.idempotencyKey();
+        Map<String, String> headers = idempotencyKey == null ? Map.of() : Map.of("Idempotency-Key", idempotencyKey);
+        return simulator
+                .getHost(target)
+                .sendRequest(call.method(), call.target(), headers, call.body())
+                .thenApply(response -> Reply.of(response.status(), response.body(), response.headers()::get));
+    }
+
+    private boolean isCut(NodeId node) {
+        return node.role() == NodeId.Role.STORE && cutStores.get(node.group());
+    }
+
+    private static Replica.Factory createReplicaFactory(NodeContext context) {
+        if (context.id().role() == NodeId.Role.STORE) {
+            return SingleReplica.createFactory(context);
+        }
+        try {
+            RaftReplicaFactory.formatDisk(context.disk(), context.id());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new RaftReplicaFactory(context, RaftSettings.SHARD);
+    }
+}

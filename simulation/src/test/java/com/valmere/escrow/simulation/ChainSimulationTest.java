@@ -1,0 +1,35 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs a fixed set of seeds, or the set that {@code bin/simulate} chooses. docs/simulation.md explains the checks. */
+@Execution(ExecutionMode.CONCURRENT)
+class ChainSimulationTest {
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("simulation.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 30));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void chainKeepsItsPromises(long seed) {
+        assertThat(SeededRun.runSeed(seed).acceptedCount()).isPositive();
+    }
+
+    @Test
+    void equalSeedsGiveEqualRuns() {
+        List<SeededRun.Summary> runs =
+                LongStream.of(101, 102, 101, 102).mapToObj(SeededRun::runSeed).toList();
+
+        assertThat(runs.subList(2, 4)).isEqualTo(runs.subList(0, 2));
+        assertThat(runs.get(0).digest()).isNotEqualTo(runs.get(1).digest());
+    }
+}

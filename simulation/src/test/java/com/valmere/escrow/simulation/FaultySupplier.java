@@ -1,0 +1,114 @@
+package com.valmere.escrow.simulation;
+
+import static com.valmere.escrow.simulation.model.Promise.P4;
+
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulation.model.ChainModel;
+import com.valmere.escrow.simulation.model.TillOperation;
+import com.valmere.escrow.simulator.Simulator;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** A supplier that refuses connections, fails before or after it runs a charge, and loses replies. Checks P4. */
+final class FaultySupplier implements HttpSender {
+    private final Simulator simulator;
+    private final ChainModel model;
+    private final boolean deduplicates;
+    private final RandomGenerator random;
+    private final Map<TillOperation, String> keyByCharge = new HashMap<>();
+    private final Map<String, TillOperation> executedByKey = new HashMap<>();
+    private boolean isFaulty = true;
+
+    FaultySupplier(Simulator simulator, ChainModel model, boolean deduplicates) {
+        this.simulator = simulator;
+        this.model = model;
+        this.deduplicates = deduplicates;
+        this.random = simulator.createRandom();
+    }
+
+    void stopFaults() {
+        isFaulty = false;
+    }
+
+    @Override
+    public CompletableFuture<Result> post(URI url, String idempotencyKey, byte[] jsonBody) {
+        CompletableFuture<Result> result = new CompletableFuture<>();
+        simulator.schedule(random.nextInt(300), () -> {
+            Result answer = handleRequest(idempotencyKey, Json.MAPPER.readTree(jsonBody));
+            simulator.schedule(
+                    random.nextLong(answer instanceof Unanswered ? TIMEOUT_MS : 300), () -> result.complete(answer));
+        });
+        return result;
+    }
+
+    /** Checks the hub's final list of external actions against the accepted charges and against what ran. */
+    void checkActions(List<JsonNode> actions) {
+        List<TillOperation> charges = model.getHistory()
+                .findOperations(operation ->
+                        operation.type == TillOperation.OperationKind.SUPPLIER_CHARGE && operation.isAccepted());
+        P4.check(
+                actions.size() == charges.size()
+                        && actions.stream().map(this::findCharge).toList().containsAll(charges),
+                "the accepted charges %s became the actions %s",
+                charges,
+                actions);
+        for (JsonNode action : actions) {
+            String state = action.required("state").asString();
+            boolean hasRun = executedByKey.containsKey(keyByCharge.get(findCharge(action)));
+            P4.check(
+                    (state.equals("done") && hasRun) || (state.equals("in_doubt") && !deduplicates),
+                    "the charge %s has run: %b",
+                    action,
+                    hasRun);
+        }
+    }
+
+    private Result handleRequest(String idempotencyKey, JsonNode body) {
+        TillOperation charge = findCharge(body);
+        P4.check(
+                keyByCharge.computeIfAbsent(charge, _ -> idempotencyKey).equals(idempotencyKey),
+                "%s has two keys",
+                charge);
+        int homeShard = Keys.getHomeShard(charge.store, simulator.getShardCount());
+        P4.check(
+                !charge.hasOutcome() || charge.getPosition() <= model.getMergedPosition(homeShard, charge.store),
+                "%s ran before it was merged",
+                charge);
+        int fault = isFaulty ? random.nextInt(8) : -1;
+        if (fault == 0) {
+            return new NotSent("connection refused");
+        }
+        if (fault == 1) {
+            return new Answered(random.nextBoolean() ? 503 : 429);
+        }
+        TillOperation earlier = executedByKey.put(idempotencyKey, charge);
+        P4.check(
+                earlier == null || (deduplicates && earlier.equals(charge)),
+                "%s ran after %s with its key",
+                charge,
+                earlier);
+        return fault == 2 ? new Unanswered("timeout") : new Answered(fault == 3 ? 500 : 200);
+    }
+
+    private TillOperation findCharge(JsonNode fields) {
+        List<TillOperation> charges = model.getHistory()
+                .findOperations(operation -> operation.type == TillOperation.OperationKind.SUPPLIER_CHARGE
+                        && !operation.isRefused()
+                        && operation.store == fields.required("store").asInt()
+                        && operation.till.equals(fields.required("till").asString())
+                        && operation.sequence == fields.required("sequence").asLong()
+                        && operation
+                                .body
+                                .get("amount")
+                                .equals(fields.required("amount").asLong()));
+        P4.check(charges.size() == 1, "no till sent the charge %s", fields);
+        return charges.getFirst();
+    }
+}

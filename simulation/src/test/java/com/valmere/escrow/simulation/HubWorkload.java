@@ -1,0 +1,166 @@
+package com.valmere.escrow.simulation;
+
+import static com.valmere.escrow.simulation.model.Promise.P1;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Answer;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulation.model.ChainModel;
+import com.valmere.escrow.simulation.model.Key;
+import com.valmere.escrow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** An operator who imports, adjusts, blocks and reads at random hub nodes. */
+final class HubWorkload {
+    record ProductRow(String sku, String name, String unit, long stock) {}
+
+    record AccountRow(String account, long points, int homeStore) {}
+
+    record Adjustment(long quantity, String reason, String allocation) {}
+
+    /** A hub's list of a store's operations, to be checked once every operation has an outcome. */
+    private record ArchiveRead(int store, JsonNode page) {}
+
+    private final RunPlan plan;
+    private final List<NodeId> hubNodes;
+    private final ApiClient client;
+    private final ChainModel model;
+    private final RandomGenerator random;
+    private final Map<Key, Object> importRows = new LinkedHashMap<>();
+    private final Map<Key, Long> hubCredits = new LinkedHashMap<>();
+    private final List<String> importedSkus = new ArrayList<>();
+    private final Set<String> countedRequests = new HashSet<>();
+    private final List<ArchiveRead> archiveReads = new ArrayList<>();
+    private int adjustmentCount;
+
+    HubWorkload(Simulator simulator, RunPlan plan, List<NodeId> hubNodes, ApiClient client, ChainModel model) {
+        this.plan = plan;
+        this.hubNodes = hubNodes;
+        this.client = client;
+        this.model = model;
+        this.random = simulator.createRandom();
+        for (String sku : plan.skus()) {
+            long stock = random.nextLong(List.of(4, 40, 150, 150, 5_000).get(random.nextInt(5)));
+            importRows.put(Key.ofItem(sku), new ProductRow(sku, sku, "each", stock));
+        }
+        for (String account : plan.accounts().subList(0, plan.accounts().size() * 2 / 3)) {
+            int homeStore = 1 + random.nextInt(plan.storeCount());
+            importRows.put(Key.ofAccount(account), new AccountRow(account, random.nextLong(300), homeStore));
+        }
+    }
+
+    /** Returns what was imported and adjusted, by key. */
+    Map<Key, Long> getHubCredits() {
+        return hubCredits;
+    }
+
+    /** Chooses the settings, and imports most keys. */
+    void sendInitialRequests() {
+        changeSettings();
+        importRows.keySet().stream().filter(_ -> random.nextInt(5) > 0).forEach(this::importRow);
+    }
+
+    void sendRandomRequest() {
+        if (importedSkus.isEmpty() || random.nextInt(6) == 0) {
+            importRow(List.copyOf(importRows.keySet()).get(random.nextInt(importRows.size())));
+            return;
+        }
+        String sku = importedSkus.get(random.nextInt(importedSkus.size()));
+        switch (random.nextInt(20)) {
+            case 0, 1, 2, 3 -> adjustItem(sku, random.nextLong(1, 60));
+            case 4, 5 -> adjustItem(sku, -random.nextLong(1, 30));
+            case 6 -> changeItem(sku, "blocked", random.nextInt(3) == 0);
+            case 7, 8 ->
+                changeItem(
+                        sku, "oversell_limit", Arrays.asList(null, 0, 3, 1_000).get(random.nextInt(4)));
+            case 9 -> changeSettings();
+            case 10, 11 -> readArchive(random.nextInt(1, plan.storeCount()));
+            default -> {
+                Consumer<JsonNode> check = model.beginItemRead(sku);
+                send(Request.ofGet(hubNodes, "/v1/items/" + sku), answer -> check.accept(answer.body()));
+            }
+        }
+    }
+
+    void changeItem(String sku, String field, Object value) {
+        send(Request.ofWrite(hubNodes, "PUT", "/v1/items/" + sku, Collections.singletonMap(field, value)), _ -> {});
+    }
+
+    void openStore(int store) {
+        send(Request.ofWrite(hubNodes, "PUT", "/v1/stores/" + store, Map.of()), _ -> {});
+    }
+
+    void checkArchiveReads() {
+        archiveReads.forEach(read -> model.getHistory()
+                .checkArchive(
+                        read.store(),
+                        read.page().required("operations").valueStream().toList(),
+                        read.page().required("complete_through").asLong()));
+    }
+
+    private void importRow(Key key) {
+        Object row = importRows.get(key);
+        String target = row instanceof ProductRow ? "/v1/imports/products" : "/v1/imports/accounts";
+        send(Request.ofWrite(hubNodes, "POST", target, Map.of("rows", List.of(row))), _ -> {
+            if (countedRequests.add(key.toString())) {
+                hubCredits.merge(
+                        key,
+                        row instanceof ProductRow product ? product.stock() : ((AccountRow) row).points(),
+                        Long::sum);
+                if (key.kind() == Key.Kind.ITEM) {
+                    importedSkus.add(key.name());
+                }
+            }
+        });
+    }
+
+    private void adjustItem(String sku, long quantity) {
+        String idempotencyKey = "adjustment-" + adjustmentCount++;
+        Request request = new Request(
+                hubNodes,
+                "POST",
+                "/v1/items/" + sku + "/adjustments",
+                Map.of("Idempotency-Key", idempotencyKey),
+                new Adjustment(quantity, "stock count", quantity > 0 && random.nextBoolean() ? "even" : "policy"));
+        client.send(request, answer -> {
+            P1.check(answer.status() == 201 || (answer.status() == 409 && quantity < 0), "%s got %s", request, answer);
+            if (answer.status() == 201 && countedRequests.add(idempotencyKey)) {
+                hubCredits.merge(Key.ofItem(sku), quantity, Long::sum);
+            }
+        });
+    }
+
+    private void changeSettings() {
+        long cap = List.of(0L, 20L, 60L, 500L).get(random.nextInt(4));
+        model.recordAllowanceCap(cap);
+        Map<String, Object> settings = new LinkedHashMap<>();
+        settings.put("roaming_allowance_cap", cap);
+        settings.put(
+                "reclaim_policy",
+                List.of("full", "full", "full", "forecast", "none").get(random.nextInt(5)));
+        send(Request.ofWrite(hubNodes, "PUT", "/v1/settings", settings), _ -> {});
+    }
+
+    private void readArchive(int store) {
+        send(
+                Request.ofGet(hubNodes, "/v1/stores/" + store + "/operations?limit=10000"),
+                answer -> archiveReads.add(new ArchiveRead(store, answer.body())));
+    }
+
+    private void send(Request request, Consumer<Answer> listener) {
+        client.send(request, answer -> {
+            P1.check(answer.status() / 100 == 2, "%s got %s", request, answer);
+            listener.accept(answer);
+        });
+    }
+}

@@ -1,0 +1,156 @@
+package com.valmere.escrow.simulation;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.NodeHaltedException;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Faults of processes, clocks and disks. Each method starts one at a node, and returns the action that ends it.
+ *
+ * <p>The promises assume that a group loses the disk of one node at a time, so a group gets no second loss until that
+ * node is ready again. A node may halt only if its disk is full or corrupt.
+ */
+final class NodeFaults {
+    private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(3).toMillis();
+    private static final long RESTART_DELAY_MS = 1_000;
+
+    private final Simulator simulator;
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Map<NodeId, SimulatedDisk> backups = new HashMap<>();
+    private final Set<NodeId> fullNodes = new HashSet<>();
+    private final Set<NodeId> corruptNodes = new HashSet<>();
+    private final Set<NodeId> skewedNodes = new HashSet<>();
+
+    NodeFaults(Simulator simulator, SimulatedCluster cluster) {
+        this.simulator = simulator;
+        this.cluster = cluster;
+        this.random = simulator.createRandom();
+        simulator.setHaltListener(this::handleHalt);
+    }
+
+    boolean hasFaultyDisk(NodeId node) {
+        return fullNodes.contains(node) || corruptNodes.contains(node);
+    }
+
+    Runnable crashNode(NodeId node) {
+        simulator.getHost(node).crash();
+        return () -> startIfStopped(node);
+    }
+
+    Runnable stopNodeGracefully(NodeId node) {
+        cluster.stopNodeGracefully(node);
+        return () -> startIfStopped(node);
+    }
+
+    Runnable cutPowerDuringWrite(NodeId node) {
+        SimulatedHost host = simulator.getHost(node);
+        host.losePowerAtDiskOperation(random.nextInt(1, 60));
+        return () -> {
+            host.losePowerAtDiskOperation(0);
+            startIfStopped(node);
+        };
+    }
+
+    Runnable cutPowerOfGroup(NodeId node) {
+        node.getGroupMembers().forEach(member -> simulator.getHost(member).losePower());
+        return () -> node.getGroupMembers().forEach(this::startIfStopped);
+    }
+
+    Runnable pauseNode(NodeId node) {
+        simulator.getHost(node).pause();
+        return simulator.getHost(node)::resume;
+    }
+
+    Runnable shiftWallClock(NodeId node) {
+        if (!skewedNodes.add(node)) {
+            return () -> {};
+        }
+        long offsetMs = random.nextLong(-MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS);
+        simulator.getHost(node).shiftWallClock(offsetMs);
+        return () -> {
+            simulator.getHost(node).shiftWallClock(-offsetMs);
+            skewedNodes.remove(node);
+        };
+    }
+
+    Runnable slowDisk(NodeId node) {
+        simulator.getHost(node).setMaxBackgroundDelayMs(random.nextInt(20, 800));
+        return () -> simulator.getHost(node).setMaxBackgroundDelayMs(2);
+    }
+
+    Runnable fillDisk(NodeId node) {
+        SimulatedDisk disk = simulator.getHost(node).getDisk();
+        disk.setFull(true);
+        fullNodes.add(node);
+        return () -> disk.setFull(false);
+    }
+
+    Runnable wipeDisk(NodeId node) {
+        return damageDisk(node, SimulatedHost::wipeDisk);
+    }
+
+    /** Takes a backup on the first call for a node, and restores it on the second. */
+    Runnable backUpOrRestoreDisk(NodeId node) {
+        SimulatedDisk backup = backups.remove(node);
+        if (backup == null) {
+            backups.put(node, simulator.getHost(node).getDisk().copy());
+            return () -> {};
+        }
+        return damageDisk(node, host -> host.replaceDisk(backup));
+    }
+
+    Runnable flipBit(NodeId node) {
+        return damageDisk(node, host -> {
+            corruptNodes.add(node);
+            SimulatedDisk disk = host.getDisk();
+            List<String> paths = disk.listAllPaths();
+            String path = paths.get(random.nextInt(paths.size()));
+            try {
+                // Logs are preallocated, so a uniform offset would mostly miss their content.
+                long sizeBits = Math.min(disk.getSizeBytes(path), 1L << random.nextInt(4, 20)) * Byte.SIZE;
+                if (sizeBits > 0) {
+                    disk.flipBit(path, random.nextLong(sizeBits));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    void startIfStopped(NodeId node) {
+        if (!simulator.getHost(node).isRunning()) {
+            cluster.startNode(node);
+        }
+    }
+
+    private Runnable damageDisk(NodeId node, Consumer<SimulatedHost> damage) {
+        boolean isGroupIntact = node.getGroupMembers().stream()
+                .allMatch(member -> member.equals(node) || (cluster.isReady(member) && !corruptNodes.contains(member)));
+        if (!isGroupIntact || !cluster.isReady(node)) {
+            return () -> {};
+        }
+        Runnable restart = crashNode(node);
+        damage.accept(simulator.getHost(node));
+        return restart;
+    }
+
+    private void handleHalt(NodeHaltedException halt) {
+        if (!hasFaultyDisk(halt.getNode())) {
+            throw halt;
+        }
+        simulator.schedule(RESTART_DELAY_MS, () -> startIfStopped(halt.getNode()));
+    }
+}

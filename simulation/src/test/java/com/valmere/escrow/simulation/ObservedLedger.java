@@ -1,0 +1,49 @@
+package com.valmere.escrow.simulation;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.simulation.model.LedgerStep;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.ObjIntConsumer;
+
+/** Reports a ledger replica's state after each command, with the command's index in its Raft entry. */
+final class ObservedLedger<R> implements StateMachine<R> {
+    private final StateMachine<R> ledger;
+    private final ObjIntConsumer<LedgerStep> observer;
+    private long lastIndex;
+    private int indexInBatch;
+
+    ObservedLedger(StateMachine<R> ledger, ObjIntConsumer<LedgerStep> observer) {
+        this.ledger = ledger;
+        this.observer = observer;
+    }
+
+    @Override
+    public R apply(long index, ByteString command) {
+        R result = ledger.apply(index, command);
+        indexInBatch = index == lastIndex ? indexInBatch + 1 : 0;
+        lastIndex = index;
+        observer.accept(LedgerStep.capture((Ledger) ledger), indexInBatch);
+        return result;
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        return ledger.captureSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(InputStream input) throws IOException {
+        lastIndex = 0;
+        ledger.restoreSnapshot(input);
+    }
+
+    @Override
+    public void reset() throws IOException {
+        lastIndex = 0;
+        ledger.reset();
+    }
+}

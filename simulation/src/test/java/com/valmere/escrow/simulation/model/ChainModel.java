@@ -1,0 +1,125 @@
+package com.valmere.escrow.simulation.model;
+
+import static com.valmere.escrow.simulation.model.Promise.P2;
+import static com.valmere.escrow.simulation.model.Promise.P3;
+import static com.valmere.escrow.simulation.model.Promise.P5;
+
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
+import com.valmere.escrow.simulation.model.TillOperation.Change;
+import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Checks what tills are told against what the shards have committed. It shares no logic with either. */
+public final class ChainModel {
+    private final History history = new History();
+    private final Map<Key, KeyModel> keyModels = new HashMap<>();
+    private final List<ShardModel> shards;
+    private final int storeCount;
+    private long maxAllowanceCap;
+
+    public ChainModel(int storeCount, int shardCount) {
+        this.storeCount = storeCount;
+        this.shards = Stream.generate(() -> new ShardModel(storeCount, keyModels))
+                .limit(shardCount)
+                .toList();
+    }
+
+    public History getHistory() {
+        return history;
+    }
+
+    public void recordAllowanceCap(long cap) {
+        maxAllowanceCap = Math.max(maxAllowanceCap, cap);
+    }
+
+    public void recordLedgerStep(int shard, LedgerStep step, int indexInBatch) {
+        shards.get(shard - 1).checkStep(step, indexInBatch);
+    }
+
+    public void recordOutcome(TillOperation operation, int status, JsonNode response) {
+        history.recordOutcome(operation, status, response);
+        if (operation.isAccepted()) {
+            operation.getChanges().stream()
+                    .filter(change -> change.quantity() < 0)
+                    .map(Change::key)
+                    .forEach(this::checkOversell);
+        }
+        if (operation.type == OperationKind.ACCOUNT_SIGNUP
+                && (operation.isAccepted() || operation.getText("code").equals("already_exists"))) {
+            KeyModel account = keyModels.get(Key.ofAccount((String) operation.body.get("account")));
+            P3.check(account != null && !account.getState().isParked(), "no shard has the account of %s", operation);
+        }
+    }
+
+    /** Returns the check for a hub's answer to a read of {@code sku} that is sent now. */
+    public Consumer<JsonNode> beginItemRead(String sku) {
+        List<LedgerStep> steps =
+                shards.get(Skus.getShard(sku, shards.size()) - 1).getSteps();
+        int firstStep = steps.size() - 1;
+        return item -> {
+            long balance =
+                    item.required("on_hand").asLong() - item.required("debt").asLong();
+            boolean isCurrent = steps.subList(firstStep, steps.size()).stream()
+                    .map(step -> step.keys().get(Key.ofItem(sku)))
+                    .anyMatch(state -> state != null
+                            && state.balance() == balance
+                            && state.held() == item.required("held").asLong());
+            P5.check(
+                    isCurrent,
+                    "a hub read is older than index %d: %s",
+                    steps.get(firstStep).ledgerIndex(),
+                    item);
+        };
+    }
+
+    /** Returns the position of {@code store} that {@code shard} has merged. */
+    public long getMergedPosition(int shard, int store) {
+        return shards.get(shard - 1)
+                .getSteps()
+                .getLast()
+                .sessions()
+                .get(store - 1)
+                .getMergedPosition();
+    }
+
+    public List<LedgerStep> getLastSteps() {
+        return shards.stream().map(shard -> shard.getSteps().getLast()).toList();
+    }
+
+    /** Runs the checks that need the outcome of every operation. */
+    public void checkCompleteHistory() {
+        history.checkReversals();
+        shards.forEach(shard -> shard.checkBalances(history));
+    }
+
+    private void checkOversell(Key key) {
+        KeyModel model = keyModels.get(key);
+        KeyState state = model == null ? null : model.getState();
+        long oversell = -(state == null ? 0 : state.hubCredits()) - history.getMaxNetChange(key);
+        long bound = switch (key.kind()) {
+            case ITEM -> model.getMaxOversell();
+            case ACCOUNT -> getMaxOverdraft(key, model == null ? 0 : model.getMaxBalance());
+            case GIFT_CARD -> 0;
+        };
+        P2.check(
+                oversell <= bound,
+                "%s is oversold by %d, above the bound %d; the ledger has %s",
+                key,
+                oversell,
+                bound,
+                state);
+    }
+
+    /** Slices and their reclaim each reach at most the peak balance; every store adds one allowance; reversals are unbounded. */
+    private long getMaxOverdraft(Key account, long maxBalance) {
+        long reversed = history.sumChanges(
+                account, operation -> operation.type != OperationKind.SALE && !operation.isRefused(), -1);
+        return 2 * maxBalance + storeCount * Math.min(maxBalance, maxAllowanceCap) + reversed;
+    }
+}

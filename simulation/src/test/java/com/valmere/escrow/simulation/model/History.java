@@ -1,0 +1,171 @@
+package com.valmere.escrow.simulation.model;
+
+import static com.valmere.escrow.simulation.model.Promise.P1;
+import static com.valmere.escrow.simulation.model.Promise.P3;
+
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulation.model.TillOperation.Change;
+import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** Everything that tills sent and were told, and the rules that hold between those answers alone. */
+public final class History {
+    private final List<TillOperation> operations = new ArrayList<>();
+    private final Map<Integer, NavigableMap<Long, TillOperation>> acceptedByStore = new HashMap<>();
+
+    public List<TillOperation> getOperations() {
+        return operations;
+    }
+
+    public List<TillOperation> findOperations(Predicate<TillOperation> condition) {
+        return operations.stream().filter(condition).toList();
+    }
+
+    /** Returns the store's acknowledged operations by position. */
+    public NavigableMap<Long, TillOperation> getAccepted(int store) {
+        return acceptedByStore.computeIfAbsent(store, _ -> new TreeMap<>());
+    }
+
+    public void recordRequest(TillOperation operation) {
+        NavigableMap<Long, TillOperation> accepted = getAccepted(operation.store);
+        operation.precedingPosition = accepted.isEmpty() ? 0 : accepted.lastKey();
+        operations.add(operation);
+    }
+
+    /** Records a final answer, which may be the first or a repeated one. */
+    public void recordOutcome(TillOperation operation, int status, JsonNode response) {
+        P1.check(status / 100 == 2 || status == 409, "%s got %d %s", operation, status, response);
+        if (operation.hasOutcome()) {
+            P1.check(
+                    status == operation.status && response.equals(operation.response),
+                    "%s was replayed as %d %s",
+                    operation,
+                    status,
+                    response);
+            return;
+        }
+        operation.status = status;
+        operation.response = response;
+        if (operation.isAccepted()) {
+            TillOperation other = getAccepted(operation.store).put(operation.getPosition(), operation);
+            P1.check(other == null, "%s has the position of %s", operation, other);
+            P1.check(
+                    operation.getPosition() > operation.precedingPosition,
+                    "%s precedes position %d, which was acknowledged earlier",
+                    operation,
+                    operation.precedingPosition);
+            checkUniqueAction(operation);
+        }
+    }
+
+    /**
+     * Returns the most that operations can have added to {@code key}, where an unanswered credit counts and an unanswered
+     * debit does not. Once every operation has an outcome, it is exact.
+     */
+    public long getMaxNetChange(Key key) {
+        return sumChanges(key, operation -> !operation.isRefused(), 1) - sumChanges(key, TillOperation::isAccepted, -1);
+    }
+
+    /** Sums the magnitudes of the changes of {@code key} that have {@code sign}. */
+    public long sumChanges(Key key, Predicate<TillOperation> condition, int sign) {
+        long sum = 0;
+        for (TillOperation operation : operations) {
+            if (condition.test(operation)) {
+                sum += sumChanges(operation, key, sign);
+            }
+        }
+        return sum;
+    }
+
+    /** Checks a hub's list of the store's operations: once every operation has an outcome, it must match exactly. */
+    public void checkArchive(int store, List<JsonNode> archived, long completeThrough) {
+        List<TillOperation> expected =
+                List.copyOf(getAccepted(store).headMap(completeThrough, true).values());
+        P1.check(
+                archived.size() == expected.size(),
+                "store %d has %d accepted operations through position %d, and a hub lists %d",
+                store,
+                expected.size(),
+                completeThrough,
+                archived.size());
+        for (int i = 0; i < expected.size(); i++) {
+            TillOperation operation = expected.get(i);
+            JsonNode request = Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(operation.body));
+            for (String field : List.of("till", "sequence", "lines", "account", "amount", "redeem_points")) {
+                P1.check(
+                        !request.has(field)
+                                || request.get(field).equals(archived.get(i).get(field)),
+                        "a hub lists %s for %s",
+                        archived.get(i),
+                        operation);
+            }
+            P1.check(
+                    archived.get(i).required("position").asLong() == operation.getPosition(),
+                    "a hub lists %s for %s",
+                    archived.get(i),
+                    operation);
+        }
+    }
+
+    /** Checks that a sale's void and its returns at the same store follow it, and together undo no more than it did. */
+    public void checkReversals() {
+        for (TillOperation reversal :
+                findOperations(operation -> operation.isAccepted() && isLocalReversal(operation))) {
+            TillOperation sale = reversal.original;
+            if (!sale.isAccepted()) {
+                continue;
+            }
+            P1.check(
+                    reversal.type == OperationKind.RETURN || reversal.getPosition() > sale.getPosition(),
+                    "%s was accepted after %s",
+                    sale,
+                    reversal);
+            Predicate<TillOperation> undoesSale = operation -> operation.isAccepted()
+                    && isLocalReversal(operation)
+                    && sale.equals(operation.original)
+                    && operation.getPosition() > sale.getPosition();
+            for (Change change : reversal.getChanges()) {
+                int sign = Long.signum(change.quantity());
+                P1.check(
+                        sumChanges(change.key(), undoesSale, sign) <= sumChanges(sale, change.key(), -sign),
+                        "reversals exceed %s",
+                        sale);
+            }
+        }
+    }
+
+    private static boolean isLocalReversal(TillOperation operation) {
+        return operation.original != null && operation.original.store == operation.store;
+    }
+
+    private static long sumChanges(TillOperation operation, Key key, int sign) {
+        long sum = 0;
+        for (Change change : operation.getChanges()) {
+            sum += change.key().equals(key) ? Math.max(0, sign * change.quantity()) : 0;
+        }
+        return sum;
+    }
+
+    private void checkUniqueAction(TillOperation accepted) {
+        boolean isBlockedInCut = accepted.type == OperationKind.ACCOUNT_SIGNUP
+                || accepted.type == OperationKind.GIFT_CARD_ISSUE
+                || "found".equals(accepted.body.get("reason"));
+        P3.check(
+                !isBlockedInCut || !accepted.getText("mode").equals("partitioned"),
+                "%s was accepted in a cut",
+                accepted);
+        if (accepted.type == OperationKind.ACCOUNT_SIGNUP) {
+            List<TillOperation> signups = findOperations(operation -> operation.type == OperationKind.ACCOUNT_SIGNUP
+                    && operation.isAccepted()
+                    && operation.body.get("account").equals(accepted.body.get("account")));
+            P3.check(signups.size() == 1, "one account was created twice: %s", signups);
+        }
+    }
+}
