@@ -11,7 +11,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses and checks option values, so that a bad one is a usage error that names its option. */
-final class Converters {
+public final class Converters {
     private Converters() {}
 
     static NodeId parseNodeId(String text) {
@@ -34,7 +34,7 @@ final class Converters {
         return new StoreList(stores);
     }
 
-    private static int parseInteger(String text, int minimum, int maximum) {
+    public static int parseInteger(String text, int minimum, int maximum) {
         int value = text.strip().matches("\\d{1,9}") ? Integer.parseInt(text.strip()) : -1;
         if (value < minimum || value > maximum) {
             throw new TypeConversionException("'" + text + "' is not a number from " + minimum + " to " + maximum);
@@ -42,9 +42,9 @@ final class Converters {
         return value;
     }
 
-    record StoreList(Set<Integer> stores) {}
+    public record StoreList(Set<Integer> stores) {}
 
-    static final class StoreNumber implements ITypeConverter<Integer> {
+    public static final class StoreNumber implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
             return parseInteger(text, 1, Limits.MAX_STORE_COUNT);
@@ -58,7 +58,7 @@ final class Converters {
         }
     }
 
-    static final class ShardCount implements ITypeConverter<Integer> {
+    public static final class ShardCount implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
             return parseInteger(text, 1, ChainSettings.MAX_SHARD_COUNT);
@@ -72,7 +72,7 @@ final class Converters {
         }
     }
 
-    static final class NonNegativeNumber implements ITypeConverter<Double> {
+    public static final class NonNegativeNumber implements ITypeConverter<Double> {
         @Override
         public Double convert(String text) {
             if (!text.matches("\\d{1,6}(\\.\\d{1,3})?")) {

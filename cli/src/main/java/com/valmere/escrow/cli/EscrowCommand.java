@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.cli.bench.BenchCommand;
 import com.valmere.escrow.runtime.NodeId;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             CredentialsCommand.class,
             MetricsTargetsCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         },
         footer = {"  escrow demo", "  escrow cluster up --dir /tmp/chain", "  escrow import --help"})

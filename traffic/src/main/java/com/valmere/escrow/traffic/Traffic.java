@@ -24,8 +24,9 @@ public record Traffic(long seed, StoreSizes stores, BasketModel baskets, Members
         return baskets.getProducts();
     }
 
-    public Traffic withSeed(long newSeed) {
-        return new Traffic(newSeed, stores, baskets, members, mix);
+    /** Returns the same catalog and accounts with other operations, one variant for each load of a run. */
+    public Traffic forLoad(int loadIndex) {
+        return new Traffic(seed + ((long) loadIndex << Integer.SIZE), stores, baskets, members, mix);
     }
 
     /** Returns the operations of {@code store}. Sources with different {@code stream} numbers are independent. */

@@ -116,7 +116,7 @@ class TrafficTest {
     @Test
     void seedDeterminesTheOperations() {
         assertThat(generateRequests(TRAFFIC, 1, 1_000)).isEqualTo(REQUESTS.subList(0, 1_000));
-        assertThat(generateRequests(TRAFFIC.withSeed(2), 1, 1_000)).isNotEqualTo(REQUESTS.subList(0, 1_000));
+        assertThat(generateRequests(TRAFFIC.forLoad(1), 1, 1_000)).isNotEqualTo(REQUESTS.subList(0, 1_000));
     }
 
     @Test

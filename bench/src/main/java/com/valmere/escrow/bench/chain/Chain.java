@@ -23,6 +23,9 @@ public interface Chain extends AutoCloseable {
     /** Cuts or heals the wide-area links of {@code stores}. Tills still reach them. */
     void setCut(List<Integer> stores, boolean isCut);
 
+    /** Recomputes every balance from the archive. Returns each difference, and whatever could not be verified. */
+    List<String> runAudit();
+
     @Override
     void close();
 

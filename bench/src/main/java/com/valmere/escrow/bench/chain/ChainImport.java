@@ -1,0 +1,55 @@
+package com.valmere.escrow.bench.chain;
+
+import com.valmere.escrow.traffic.Members;
+import com.valmere.escrow.traffic.Product;
+import com.valmere.escrow.traffic.Traffic;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads generated products and accounts into a chain. Rows that the chain already has keep their balances. */
+public final class ChainImport {
+    private static final int BATCH_ROW_COUNT = 20_000;
+    private static final int CONCURRENT_BATCH_COUNT = 8;
+
+    private record ProductRow(String sku, String name, String unit, long stock) {}
+
+    private record AccountRow(
+            String account, long points, @Nullable Integer homeStore) {}
+
+    private ChainImport() {}
+
+    /** Returns when connected stores hold their slices. */
+    public static void importTraffic(Chain chain, Traffic traffic, Consumer<String> progress) {
+        HubApi hub = new HubApi(chain, 1);
+        List<Product> products = traffic.getProducts();
+        progress.accept("Importing " + products.size() + " products and "
+                + traffic.members().accountCount() + " accounts.");
+        importRows(hub, "products", products.size(), index -> {
+            Product product = products.get(index);
+            return new ProductRow(product.sku(), product.sku(), product.isWeighed() ? "gram" : "each", product.stock());
+        });
+        Members members = traffic.members();
+        importRows(hub, "accounts", members.accountCount(), index -> {
+            int homeStore = members.getHomeStore(index);
+            return new AccountRow(
+                    members.getAccount(index),
+                    members.getPoints(index),
+                    homeStore == Members.NO_HOME_STORE ? null : homeStore);
+        });
+        hub.waitForPropagation();
+    }
+
+    public static void importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
+        hub.runAll(Math.ceilDiv(rowCount, BATCH_ROW_COUNT), CONCURRENT_BATCH_COUNT, batch -> {
+            int firstRow = batch * BATCH_ROW_COUNT;
+            List<Object> rows = IntStream.range(firstRow, Math.min(rowCount, firstRow + BATCH_ROW_COUNT))
+                    .mapToObj(rowFactory)
+                    .toList();
+            return hub.send(Call.ofJson("POST", "/v1/imports/" + subject, Map.of("rows", rows)));
+        });
+    }
+}

@@ -1,0 +1,155 @@
+package com.valmere.escrow.bench.chain;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.runtime.NodeId;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Calls the API of one hub, on the chain's clock. A request is repeated, at the hub's next node, while its outcome is
+ * unknown; any other error fails it with a {@link CommandException}.
+ */
+public final class HubApi {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(40);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROPAGATION_TIMEOUT = Duration.ofMinutes(10);
+    private static final int PAGE_SIZE = 5_000;
+
+    private final Chain chain;
+    private final int hub;
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    public HubApi(Chain chain, int hub) {
+        this.chain = chain;
+        this.hub = hub;
+    }
+
+    /** Returns the body of the successful response. */
+    public JsonNode execute(Call call) {
+        return chain.await(send(call));
+    }
+
+    public CompletableFuture<JsonNode> send(Call call) {
+        return send(call, requestCount.getAndIncrement());
+    }
+
+    /** Returns all elements of the paged list {@code listName}. */
+    public List<JsonNode> readList(String path, String listName) {
+        List<JsonNode> elements = new ArrayList<>();
+        chain.await(scanList(path, listName, null, elements::add));
+        return elements;
+    }
+
+    /** Passes the elements that follow {@code after} to {@code consumer}, in order, on some client's thread. */
+    public CompletableFuture<Void> scanList(
+            String path, String listName, @Nullable String after, Consumer<JsonNode> consumer) {
+        String query = after == null ? "" : "&after=" + URLEncoder.encode(after, StandardCharsets.UTF_8);
+        return send(Call.ofGet(path + "?limit=" + PAGE_SIZE + query)).thenCompose(page -> {
+            page.required(listName).forEach(consumer);
+            return page.hasNonNull("next")
+                    ? scanList(path, listName, page.get("next").asString(), consumer)
+                    : CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** Runs the tasks numbered 0 to {@code taskCount - 1}, at most {@code concurrency} at once, and waits for all. */
+    public void runAll(int taskCount, int concurrency, IntFunction<CompletableFuture<?>> task) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        AtomicInteger workerCount = new AtomicInteger(concurrency);
+        for (int i = 0; i < concurrency; i++) {
+            new Runnable() {
+                @Override
+                public void run() {
+                    int index = nextIndex.getAndIncrement();
+                    if (index < taskCount && !done.isDone()) {
+                        task.apply(index).thenRun(this).exceptionally(failure -> {
+                            done.completeExceptionally(failure);
+                            return null;
+                        });
+                    } else if (workerCount.decrementAndGet() == 0) {
+                        done.complete(null);
+                    }
+                }
+            }.run();
+        }
+        chain.await(done);
+    }
+
+    /** Polls {@code condition}, and returns false if it is still false after {@code timeout}. */
+    public boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+        long deadlineNs = chain.getTimeNs() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (chain.getTimeNs() > deadlineNs) {
+                return false;
+            }
+            chain.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    /** Returns once every connected store has applied all that the hubs issued before this call. */
+    public void waitForPropagation() {
+        Call call = Call.ofGet("/v1/propagation?timeout_ms=10000");
+        if (!waitUntil(
+                PROPAGATION_TIMEOUT,
+                () -> execute(call).required("lagging_store_count").asInt() == 0)) {
+            throw new CommandException("stores still lag after " + PROPAGATION_TIMEOUT.toMinutes() + " minutes");
+        }
+    }
+
+    private CompletableFuture<JsonNode> send(Call call, int requestNumber) {
+        ChainClient client =
+                chain.getClients().get(requestNumber % chain.getClients().size());
+        CompletableFuture<JsonNode> result = new CompletableFuture<>();
+        sendAttempt(client, call, requestNumber, client.getTimeNs() + REQUEST_TIMEOUT.toNanos(), result);
+        return result;
+    }
+
+    private static CompletableFuture<Reply> sendWithTimeout(ChainClient client, NodeId node, Call call) {
+        CompletableFuture<Reply> reply = client.send(node, call);
+        // The timer outlives the reply, and must not keep its body in memory.
+        AtomicReference<@Nullable CompletableFuture<Reply>> pending = new AtomicReference<>(reply);
+        reply.whenComplete((_, _) -> pending.set(null));
+        client.schedule(ATTEMPT_TIMEOUT.toNanos(), () -> {
+            CompletableFuture<Reply> unanswered = pending.get();
+            if (unanswered != null) {
+                unanswered.completeExceptionally(new TimeoutException());
+            }
+        });
+        return reply;
+    }
+
+    private void sendAttempt(
+            ChainClient client, Call call, int attemptNumber, long deadlineNs, CompletableFuture<JsonNode> result) {
+        NodeId node = NodeId.ofHub(hub, 1 + attemptNumber % chain.getShardCount());
+        sendWithTimeout(client, node, call)
+                .handle((reply, failure) -> {
+                    if (reply != null && reply.isSuccess()) {
+                        return result.complete(reply.parseBody());
+                    }
+                    if ((reply != null && !reply.isRetryable()) || client.getTimeNs() > deadlineNs) {
+                        throw new CommandException(
+                                call + " failed at " + node + ": " + (reply != null ? reply : failure));
+                    }
+                    client.schedule(
+                            POLL_INTERVAL.toNanos(),
+                            () -> sendAttempt(client, call, attemptNumber + 1, deadlineNs, result));
+                    return false;
+                })
+                .exceptionally(result::completeExceptionally);
+    }
+}

@@ -1,0 +1,173 @@
+package com.valmere.escrow.bench.load;
+
+import com.valmere.escrow.bench.chain.Call;
+import com.valmere.escrow.bench.chain.ChainClient;
+import com.valmere.escrow.bench.chain.Reply;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.json.OperationWriter;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.traffic.Traffic;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends operations to a store's leader, and fails over as a careful till does. A silent node does not end an attempt:
+ * the request also goes to the next node, the first answer wins, and any later one must equal it.
+ */
+public final class StoreEndpoint implements Endpoint {
+    private static final long MIN_HEDGE_DELAY_NS = Duration.ofMillis(100).toNanos();
+    private static final long MAX_HEDGE_DELAY_NS = Duration.ofSeconds(2).toNanos();
+    private static final long MIN_RETRY_DELAY_NS = Duration.ofMillis(2).toNanos();
+    private static final long MAX_RETRY_DELAY_NS = Duration.ofSeconds(1).toNanos();
+    private static final Duration LEADER_PROBE_INTERVAL = Duration.ofSeconds(2);
+    private static final Call STATUS = Call.ofGet("/v1/status");
+
+    private final ChainClient client;
+    private final int store;
+    private final OperationWriter writer;
+    private final Consumer<String> errorListener;
+    private int preferredReplica = 1;
+    private boolean isClosed;
+
+    private StoreEndpoint(ChainClient client, int store, OperationWriter writer, Consumer<String> errorListener) {
+        this.client = client;
+        this.store = store;
+        this.writer = writer;
+        this.errorListener = errorListener;
+    }
+
+    public static Factory createFactory(Traffic traffic) {
+        OperationWriter writer = traffic.createWriter();
+        return (client, store, errorListener) -> {
+            StoreEndpoint endpoint = new StoreEndpoint(client, store, writer, errorListener);
+            // Spread over the interval, so that the probes of many stores never form a burst.
+            client.schedule(LEADER_PROBE_INTERVAL.toNanos() * (store % 100) / 100, endpoint::probeLeader);
+            return endpoint;
+        };
+    }
+
+    @Override
+    public CompletableFuture<Outcome> submit(TillRequest request) {
+        return new Submission(request, preferredReplica).start();
+    }
+
+    @Override
+    public CompletableFuture<Outcome> resubmit(TillRequest request) {
+        return new Submission(request, getNextReplica(preferredReplica)).start();
+    }
+
+    @Override
+    public void prefetchAccount(long accountKey) {
+        Call call = Call.ofJson("POST", "/v1/prefetch", Map.of("account", Keys.formatAccount(accountKey)));
+        client.send(NodeId.ofStore(store, preferredReplica), call).thenAccept(reply -> {
+            if (!reply.isSuccess() && !reply.isRetryable()) {
+                errorListener.accept("store " + store + " answered a prefetch with " + reply);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    /** Asks all three nodes, which also keeps a connection to each open for a failover. */
+    private void probeLeader() {
+        if (isClosed) {
+            return;
+        }
+        for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
+            client.send(node, STATUS).thenAccept(reply -> {
+                if (reply.isSuccess() && reply.parseBody().path("is_leader").asBoolean(false)) {
+                    preferredReplica = node.replica();
+                }
+            });
+        }
+        client.schedule(LEADER_PROBE_INTERVAL.toNanos(), this::probeLeader);
+    }
+
+    private static int getNextReplica(int replica) {
+        return replica % NodeId.REPLICA_COUNT + 1;
+    }
+
+    /** One request and its attempts. Only the latest attempt's failure or timeout starts another. */
+    private final class Submission {
+        private final TillRequest request;
+        private final OperationType type;
+        private final Call call;
+        private final long startNs = client.getTimeNs();
+        private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+        private int nextReplica;
+        private int attemptCount;
+
+        Submission(TillRequest request, int firstReplica) {
+            this.request = request;
+            this.type = OperationType.of(request.operation());
+            this.call = new Call("POST", type.getPath(), writer.encodeRequest(request), null);
+            this.nextReplica = firstReplica;
+        }
+
+        CompletableFuture<Outcome> start() {
+            sendAttemptAfter(0);
+            return result;
+        }
+
+        private void sendAttemptAfter(int previousAttempt) {
+            if (previousAttempt != attemptCount || result.isDone() || isClosed) {
+                return;
+            }
+            int attempt = ++attemptCount;
+            int replica = nextReplica;
+            nextReplica = getNextReplica(replica);
+            client.send(NodeId.ofStore(store, replica), call)
+                    .handle((reply, _) -> handleReply(attempt, replica, reply))
+                    .exceptionally(result::completeExceptionally);
+            client.schedule(
+                    Math.clamp(getElapsedNs() / 2, MIN_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS),
+                    () -> sendAttemptAfter(attempt));
+        }
+
+        private boolean handleReply(int attempt, int replica, @Nullable Reply reply) {
+            if (reply == null || reply.isRetryable()) {
+                client.schedule(
+                        Math.clamp(getElapsedNs() / 10, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS),
+                        () -> sendAttemptAfter(attempt));
+                return false;
+            }
+            Outcome outcome = parseOutcome(reply);
+            if (!result.isDone()) {
+                if (attempt > 1) {
+                    preferredReplica = replica;
+                }
+                return result.complete(outcome);
+            }
+            if (!outcome.isSameAnswerAs(result.join())) {
+                errorListener.accept("store " + store + " gave two answers: " + result.join() + " and " + outcome);
+            }
+            return false;
+        }
+
+        private Outcome parseOutcome(Reply reply) {
+            JsonNode body = reply.parseBody();
+            boolean isReceipt = reply.status() == type.getSuccessStatus()
+                    && body.path("store").asInt(0) == store
+                    && body.path("till").asString("").equals(request.identity().till())
+                    && body.path("sequence").asLong(-1) == request.identity().sequence()
+                    && body.path("type").asString("").equals(type.getApiName());
+            if (!isReceipt && reply.status() != 409) {
+                throw new IllegalStateException(call + " was answered with " + reply);
+            }
+            return new Outcome(isReceipt, body, reply.isReplayed(), reply.hasWaitedForBorrow());
+        }
+
+        private long getElapsedNs() {
+            return client.getTimeNs() - startNs;
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package com.valmere.escrow.bench.peer;
+
+import com.valmere.escrow.cluster.local.TemporaryCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A new directory that is deleted, with its contents, when it is closed. */
+record ScratchDirectory(Path path) implements AutoCloseable {
+    static ScratchDirectory createIn(Path parentDirectory) throws IOException {
+        return new ScratchDirectory(Files.createTempDirectory(
+                Files.createDirectories(parentDirectory).toAbsolutePath(), "escrow-peer-"));
+    }
+
+    @Override
+    public void close() throws IOException {
+        TemporaryCluster.deleteRecursively(path);
+    }
+}

@@ -1,0 +1,103 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.ChainImport;
+import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.check.HubCheck;
+import com.valmere.escrow.bench.check.ItemTotals;
+import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
+import com.valmere.escrow.bench.load.Load;
+import com.valmere.escrow.bench.load.LoadResult;
+import com.valmere.escrow.bench.load.Pacing;
+import com.valmere.escrow.bench.load.Window;
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.traffic.Traffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The frame of a scenario: notes the ledger's totals, runs loads, and then checks the hubs against all of them. */
+public final class CheckedRun {
+    private static final Duration START_DELAY = Duration.ofMillis(200);
+    private static final Duration MODE_TIMEOUT = Duration.ofMinutes(3);
+
+    private final Chain chain;
+    private final Traffic traffic;
+    private final Consumer<String> progress;
+    private final ItemTotals initialTotals;
+    private final List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+
+    /** The chain must have the traffic's products and accounts already. */
+    public CheckedRun(Chain chain, Traffic traffic, Consumer<String> progress) {
+        this.chain = chain;
+        this.traffic = traffic;
+        this.progress = progress;
+        this.initialTotals = ItemTotals.readLedger(chain, traffic.getProducts());
+    }
+
+    public static CheckedRun importAndStart(Chain chain, Traffic traffic, Consumer<String> progress) {
+        ChainImport.importTraffic(chain, traffic, progress);
+        return new CheckedRun(chain, traffic, progress);
+    }
+
+    public static List<Integer> listStores(Chain chain) {
+        return IntStream.rangeClosed(1, chain.getStoreCount()).boxed().toList();
+    }
+
+    /** Returns a window that starts as soon as the tills can. */
+    public static Window createWindow(Chain chain, Duration warmup, Duration duration) {
+        return Window.of(chain.getTimeNs() + START_DELAY.toNanos(), warmup, duration);
+    }
+
+    /** Starts this run's traffic at its own rate, with prefetches and a seed that no earlier load had. */
+    public CompletableFuture<LoadResult> startLoad(List<Integer> stores, Window window) {
+        return startLoad(stores, Pacing.ofTraffic(traffic), window, true);
+    }
+
+    public CompletableFuture<LoadResult> startLoad(
+            List<Integer> stores, Pacing pacing, Window window, boolean prefetches) {
+        loads.add(new Load(traffic.forLoad(loads.size()), stores, pacing, window, prefetches).start(chain));
+        return loads.getLast();
+    }
+
+    /** Waits until the hubs show each of {@code stores} in {@code mode}. */
+    public void waitForMode(List<Integer> stores, String mode) {
+        HubApi hub = new HubApi(chain, 1);
+        Set<Integer> selection = Set.copyOf(stores);
+        boolean isReached = hub.waitUntil(
+                MODE_TIMEOUT,
+                () -> hub.readList("/v1/stores", "stores").stream()
+                        .filter(store ->
+                                selection.contains(store.required("store").intValue()))
+                        .allMatch(store -> store.required("mode").stringValue().equals(mode)));
+        if (!isReached) {
+            throw new CommandException("not every store is " + mode + " after " + MODE_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    /** Returns the sum of all loads, once they have ended. */
+    public LoadResult awaitLoads() {
+        return LoadResult.merge(loads.stream().map(chain::await).toList());
+    }
+
+    /** Counts the false refusals of {@code load}, given the stock changes of all loads. */
+    public FalseRefusals countFalseRefusals(LoadResult load) {
+        return awaitLoads()
+                .stockEvents()
+                .withRefusalsOf(load.stockEvents())
+                .countFalseRefusals(initialTotals, traffic.getProducts());
+    }
+
+    /** Adds every error to {@code figures}. Returns how long the hubs took to show the last operation. */
+    public Duration checkHubs(Figures figures) {
+        LoadResult total = awaitLoads();
+        progress.accept("Checking " + total.acknowledgements().countOperations() + " operations at the three hubs.");
+        figures.getErrors().addAll(total.errors());
+        return new HubCheck(chain, total.acknowledgements(), figures.getErrors())
+                .checkAll(initialTotals, traffic.getProducts());
+    }
+}

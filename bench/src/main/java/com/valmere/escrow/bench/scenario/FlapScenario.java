@@ -1,0 +1,116 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.load.LoadResult;
+import com.valmere.escrow.bench.load.Measurements;
+import com.valmere.escrow.bench.load.Measurements.Counter;
+import com.valmere.escrow.bench.load.Measurements.Latency;
+import com.valmere.escrow.bench.load.Window;
+import com.valmere.escrow.traffic.OperationMix;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * All stores sell, while the links of a sixth of them go down and up every 1 to 7 s. The other stores are the control:
+ * {@code slice_ratio} is the growth of the flapping stores' slices over the growth of theirs.
+ */
+public record FlapScenario(TrafficSettings settings, Duration warmup, Duration duration) {
+    private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_INTERVAL = Duration.ofSeconds(7);
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    /** Reading one store's slices takes a scan of the catalog. */
+    private static final int SAMPLED_STORE_COUNT = 10;
+
+    public Figures run(Chain chain, Consumer<String> progress) throws IOException {
+        Figures figures = new Figures("flap", settings.seed(), chain.getStoreCount());
+        CheckedRun run = CheckedRun.importAndStart(chain, settings.createTraffic(OperationMix.ALL), progress);
+        HubApi hub = new HubApi(chain, 1);
+        StoreGroups groups = StoreGroups.ofChain(chain.getStoreCount());
+        chain.await(run.startLoad(CheckedRun.listStores(chain), CheckedRun.createWindow(chain, warmup, Duration.ZERO)));
+        double initialSliceRatio = readSliceRatio(chain, hub, groups);
+        long initialEpochCount = readEpochCount(hub);
+
+        progress.accept("Flapping the links of " + groups.affected().size() + " stores.");
+        Window window = CheckedRun.createWindow(chain, Duration.ofSeconds(2), duration);
+        CompletableFuture<LoadResult> flappingLoad = run.startLoad(groups.affected(), window);
+        CompletableFuture<LoadResult> controlLoad = run.startLoad(groups.unaffected(), window);
+        chain.sleepUntil(window.measuredFromNs());
+        long cutCount = flapLinks(chain, groups.affected(), window.endNs());
+        LoadResult flapping = chain.await(flappingLoad);
+        Measurements control = chain.await(controlLoad).measurements();
+        run.waitForMode(groups.affected(), "connected");
+
+        Measurements measurements = flapping.measurements();
+        figures.putCount("flapping_stores", groups.affected().size());
+        figures.putCount("cuts", cutCount);
+        figures.putCount("epochs", readEpochCount(hub) - initialEpochCount);
+        figures.putDecimal("slice_ratio", readSliceRatio(chain, hub, groups) / initialSliceRatio);
+        figures.putDecimal("p99_ms", measurements.getPercentileMs(Latency.SALE, 99));
+        figures.putDecimal("control_p99_ms", control.getPercentileMs(Latency.SALE, 99));
+        figures.putPercentage(
+                "false_refusal_pct",
+                run.countFalseRefusals(flapping).saleCount() + measurements.getCount(Counter.FALSE_BALANCE_REFUSALS),
+                measurements.getCount(Latency.SALE));
+        run.checkHubs(figures);
+        figures.putCount(
+                "checked_operations", run.awaitLoads().acknowledgements().countOperations());
+        return figures;
+    }
+
+    /** Returns the number of cuts. Every link is healed at {@code endNs}. */
+    private long flapLinks(Chain chain, List<Integer> stores, long endNs) {
+        SplittableRandom random = new SplittableRandom(settings.seed());
+        long startNs = chain.getTimeNs();
+        long[] nextChangeNs = random.longs(stores.size(), startNs, startNs + MIN_INTERVAL.toNanos())
+                .toArray();
+        boolean[] isCut = new boolean[stores.size()];
+        long cutCount = 0;
+        for (long nowNs = startNs; nowNs < endNs; nowNs = chain.getTimeNs()) {
+            List<Integer> storesToCut = new ArrayList<>();
+            List<Integer> storesToHeal = new ArrayList<>();
+            for (int i = 0; i < stores.size(); i++) {
+                if (nextChangeNs[i] <= nowNs) {
+                    isCut[i] = !isCut[i];
+                    (isCut[i] ? storesToCut : storesToHeal).add(stores.get(i));
+                    nextChangeNs[i] = nowNs + random.nextLong(MIN_INTERVAL.toNanos(), MAX_INTERVAL.toNanos());
+                }
+            }
+            chain.setCut(storesToCut, true);
+            chain.setCut(storesToHeal, false);
+            cutCount += storesToCut.size();
+            chain.sleep(TICK);
+        }
+        chain.setCut(stores, false);
+        return cutCount;
+    }
+
+    private static double readSliceRatio(Chain chain, HubApi hub, StoreGroups groups) {
+        return readHeldUnits(chain, hub, groups.affected()) / readHeldUnits(chain, hub, groups.unaffected());
+    }
+
+    private static double readHeldUnits(Chain chain, HubApi hub, List<Integer> stores) {
+        LongAdder heldUnits = new LongAdder();
+        for (int store : stores.subList(0, Math.min(SAMPLED_STORE_COUNT, stores.size()))) {
+            chain.await(hub.scanList(
+                    "/v1/stores/" + store + "/slices",
+                    "slices",
+                    null,
+                    slice -> heldUnits.add(slice.required("held").longValue())));
+        }
+        return heldUnits.doubleValue();
+    }
+
+    private static long readEpochCount(HubApi hub) {
+        return hub.readList("/v1/stores", "stores").stream()
+                .mapToLong(store -> store.required("epoch").longValue())
+                .sum();
+    }
+}

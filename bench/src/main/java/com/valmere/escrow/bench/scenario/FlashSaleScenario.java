@@ -1,0 +1,189 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.chain.Call;
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.load.LoadResult;
+import com.valmere.escrow.bench.load.Measurements.Latency;
+import com.valmere.escrow.bench.load.Pacing;
+import com.valmere.escrow.bench.load.Window;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.traffic.BasketModel;
+import com.valmere.escrow.traffic.Members;
+import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.Product;
+import com.valmere.escrow.traffic.StoreSizes;
+import com.valmere.escrow.traffic.Traffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The chain sells {@code unitCount} units of one new item, to more customers than it has units. Demand is Zipf 0.8 over
+ * the stores, and constant for {@code duration}.
+ *
+ * @param timeBeforeCut how long the allocation policy sees the sale before a cut; an even split is cut at once
+ */
+public record FlashSaleScenario(
+        long seed, long unitCount, Duration duration, Duration timeBeforeCut, List<Round> rounds) {
+    private static final double ZIPF_EXPONENT = 0.8;
+
+    /** Each round has an item of its own. In all but the first two, a sixth of the stores are cut off until the end. */
+    public enum Round {
+        CONNECTED(3),
+        CONNECTED_10X(30),
+        BUSY(3),
+        /** No customer comes to the stores that are cut off. */
+        DESERTED(3),
+        /** All units are first split evenly over the stores. */
+        BUSY_EVEN(3),
+        DESERTED_EVEN(3);
+
+        private final int attemptsPerUnit;
+
+        Round(int attemptsPerUnit) {
+            this.attemptsPerUnit = attemptsPerUnit;
+        }
+
+        private boolean hasCut() {
+            return this != CONNECTED && this != CONNECTED_10X;
+        }
+
+        private boolean isDeserted() {
+            return this == DESERTED || this == DESERTED_EVEN;
+        }
+
+        private boolean isEvenSplit() {
+            return this == BUSY_EVEN || this == DESERTED_EVEN;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private record OneUnitBaskets(String sku) implements BasketModel {
+        @Override
+        public List<Product> getProducts() {
+            return List.of(new Product(sku, false, 0, true));
+        }
+
+        @Override
+        public Source createSource(int store, SplittableRandom random) {
+            List<Line> basket = List.of(new Line(0, 1, Line.NO_PRICE));
+            return _ -> basket;
+        }
+    }
+
+    public Figures run(Chain chain, Consumer<String> progress) {
+        Figures figures = new Figures("flash-sale", seed, chain.getStoreCount());
+        figures.putCount("units", unitCount);
+        for (Round round : rounds) {
+            progress.accept("Round " + round + ": " + round.attemptsPerUnit * unitCount + " attempts.");
+            runRound(chain, round, figures, progress);
+        }
+        return figures;
+    }
+
+    private void runRound(Chain chain, Round round, Figures figures, Consumer<String> progress) {
+        HubApi hub = new HubApi(chain, 1);
+        String sku = "flash-" + Long.toString(chain.getTimeNs(), Character.MAX_RADIX);
+        launchItem(hub, sku, round.isEvenSplit());
+        int storeCount = chain.getStoreCount();
+        Traffic traffic = new Traffic(
+                seed,
+                new StoreSizes(storeCount, 0),
+                new OneUnitBaskets(sku),
+                new Members(0, storeCount),
+                OperationMix.SALES_ONLY);
+        CheckedRun run = new CheckedRun(chain, traffic, progress);
+        StoreGroups groups = StoreGroups.ofChain(storeCount);
+        List<Integer> cutStores = round.hasCut() ? groups.affected() : List.of();
+        List<Integer> busyStores = round.isDeserted() ? groups.unaffected() : CheckedRun.listStores(chain);
+        long initialHubWork = readHubWork(hub);
+
+        if (round.isEvenSplit()) {
+            chain.setCut(cutStores, true);
+        }
+        Window window = CheckedRun.createWindow(chain, Duration.ZERO, duration);
+        CompletableFuture<LoadResult> load =
+                run.startLoad(busyStores, createDemand(round, busyStores, storeCount), window, false);
+        if (round.hasCut() && !round.isEvenSplit()) {
+            chain.sleepUntil(window.startNs() + timeBeforeCut.toNanos());
+            chain.setCut(cutStores, true);
+        }
+        LoadResult result = chain.await(load);
+        long cutOffUnits = readHeldUnits(hub, sku, cutStores);
+        if (round.hasCut()) {
+            chain.setCut(cutStores, false);
+            run.waitForMode(cutStores, "connected");
+        }
+        run.checkHubs(figures);
+
+        JsonNode item = hub.execute(Call.ofGet("/v1/items/" + sku));
+        long soldCount = item.required("sold").longValue();
+        long oversoldCount = Math.max(0, soldCount - unitCount);
+        if (oversoldCount > cutOffUnits
+                || oversoldCount != item.required("compensated").longValue()) {
+            figures.getErrors()
+                    .add("round " + round + ": cut-off stores held " + cutOffUnits + " units, and now " + item);
+        }
+        figures.putCount(round + "_sold", soldCount);
+        figures.putPercentage(round + "_oversold_pct", oversoldCount, unitCount);
+        figures.putCount(round + "_cut_off_units", cutOffUnits);
+        figures.putPercentage(
+                round + "_left_at_false_refusal_pct",
+                run.countFalseRefusals(result).maxRemainingStock(),
+                unitCount);
+        figures.putDecimal(round + "_p99_ms", result.measurements().getPercentileMs(Latency.SALE, 99));
+        figures.putCount(round + "_hub_work", readHubWork(hub) - initialHubWork);
+    }
+
+    private void launchItem(HubApi hub, String sku, boolean isEvenSplit) {
+        hub.execute(Call.ofJson("PUT", "/v1/items/" + sku, Map.of("name", sku)));
+        Map<String, ?> adjustment = isEvenSplit
+                ? Map.of("quantity", unitCount, "reason", "flash sale", "allocation", "even")
+                : Map.of("quantity", unitCount, "reason", "flash sale");
+        hub.execute(Call.ofJson("POST", "/v1/items/" + sku + "/adjustments", adjustment)
+                .withIdempotencyKey(sku));
+        hub.waitForPropagation();
+    }
+
+    private Pacing createDemand(Round round, List<Integer> busyStores, int storeCount) {
+        List<Integer> ranking = new ArrayList<>(busyStores);
+        Collections.shuffle(ranking, new SplittableRandom(seed));
+        double[] weights = new double[storeCount + 1];
+        double totalWeight = 0;
+        for (int rank = 1; rank <= ranking.size(); rank++) {
+            weights[ranking.get(rank - 1)] = StrictMath.pow(rank, -ZIPF_EXPONENT);
+            totalWeight += weights[ranking.get(rank - 1)];
+        }
+        double ratePerWeight = 1e9 * round.attemptsPerUnit * unitCount / duration.toNanos() / totalWeight;
+        return new Pacing.OpenLoop(store -> weights[store] * ratePerWeight);
+    }
+
+    private static long readHeldUnits(HubApi hub, String sku, List<Integer> stores) {
+        return hub.execute(Call.ofGet("/v1/items/" + sku + "/slices"))
+                .required("slices")
+                .valueStream()
+                .filter(slice -> stores.contains(slice.required("store").intValue()))
+                .mapToLong(slice -> slice.required("held").longValue())
+                .sum();
+    }
+
+    private static long readHubWork(HubApi hub) {
+        JsonNode summary = hub.execute(Call.ofGet("/v1/summary"));
+        return Stream.of("merged_entry_count", "borrow_count", "grant_count", "recall_count")
+                .mapToLong(counter -> summary.required(counter).longValue())
+                .sum();
+    }
+}

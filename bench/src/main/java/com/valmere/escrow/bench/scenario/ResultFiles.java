@@ -1,0 +1,120 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.check.ItemTotals;
+import com.valmere.escrow.bench.load.LoadResult;
+import com.valmere.escrow.bench.load.Window;
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.runtime.http.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+
+/** The compressed JSON files through which the steps of a run on many machines pass their results. */
+record ResultFiles(Path directory) {
+    private static final int FORMAT_VERSION = 1;
+    private static final String SUFFIX = ".v" + FORMAT_VERSION + ".json.gz";
+    private static final JsonMapper MAPPER = Json.MAPPER
+            .rebuild()
+            .addModule(new SimpleModule()
+                    .addSerializer(Histogram.class, new HistogramSerializer())
+                    .addDeserializer(Histogram.class, new HistogramDeserializer()))
+            .build();
+
+    /** The result of one load generator, whose errors include those of its stores' histories.
+     * {@code mergeMs} is null until they are checked. */
+    record GeneratorResult(
+            TrafficSettings settings,
+            Window window,
+            List<Integer> stores,
+            @Nullable Long mergeMs,
+            LoadResult result) {}
+
+    void writeInitialTotals(ItemTotals totals) throws IOException {
+        writeFile("initial", totals);
+    }
+
+    ItemTotals readInitialTotals() throws IOException {
+        List<ItemTotals> totals = readFiles("initial", ItemTotals.class);
+        if (totals.size() != 1) {
+            throw new CommandException(directory + " must hold the initial" + SUFFIX
+                    + " of 'peak prepare' once, but has " + totals.size());
+        }
+        return totals.getFirst();
+    }
+
+    void writeGeneratorResult(GeneratorResult result) throws IOException {
+        writeFile("load-" + result.stores().getFirst(), result);
+    }
+
+    List<GeneratorResult> readGeneratorResults() throws IOException {
+        List<GeneratorResult> results = readFiles("load-", GeneratorResult.class);
+        if (results.isEmpty()) {
+            throw new CommandException(directory + " holds no result of 'peak load'");
+        }
+        return results;
+    }
+
+    private void writeFile(String name, Object value) throws IOException {
+        Path file = Files.createDirectories(directory).resolve(name + SUFFIX);
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            MAPPER.writeValue(output, value);
+        }
+    }
+
+    /** Searches subdirectories too, so that each machine's output can be copied as it is. */
+    private <T> List<T> readFiles(String namePrefix, Class<T> type) throws IOException {
+        List<T> values = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path file : paths.sorted().toList()) {
+                String name = String.valueOf(file.getFileName());
+                if (name.startsWith(namePrefix) && name.endsWith(SUFFIX)) {
+                    values.add(readFile(file, type));
+                }
+            }
+        }
+        return values;
+    }
+
+    private static <T> T readFile(Path file, Class<T> type) {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+            return MAPPER.readValue(input, type);
+        } catch (IOException | JacksonException e) {
+            throw new CommandException(file + " is not a complete result file: " + e.getMessage(), e);
+        }
+    }
+
+    private static final class HistogramSerializer extends ValueSerializer<Histogram> {
+        @Override
+        public void serialize(Histogram histogram, JsonGenerator json, SerializationContext context) {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            int length = histogram.encodeIntoByteBuffer(buffer);
+            json.writeBinary(buffer.array(), 0, length);
+        }
+    }
+
+    private static final class HistogramDeserializer extends ValueDeserializer<Histogram> {
+        @Override
+        public Histogram deserialize(JsonParser json, DeserializationContext context) {
+            return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(json.getBinaryValue()), 0);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.cli.Converters;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that choose between a running chain and a temporary one. */
+final class ChainSelection {
+    /** One thread offers about 40,000 sales a second. */
+    static final int DEFAULT_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Use this running chain, which nothing else may write to. Its data is changed for good.")
+    @Nullable
+    Path directory;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "K",
+            defaultValue = "2",
+            converter = Converters.ShardCount.class,
+            description = "The shards of the temporary chain. Default: ${DEFAULT-VALUE}.")
+    int shardCount;
+
+    @Option(
+            names = "--work-dir",
+            paramLabel = "DIR",
+            defaultValue = "${sys:java.io.tmpdir}",
+            description = "Where temporary data goes; it should be on a real disk. Default: ${DEFAULT-VALUE}.")
+    Path workDirectory;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            converter = OptionTypes.PositiveCount.class,
+            description = "The threads that send load. Default: a quarter of the cores, at most 8.")
+    private int threadCount = DEFAULT_THREAD_COUNT;
+
+    /** A running chain keeps its own number of stores. */
+    ProcessChain openChain(int storeCount) throws IOException {
+        return directory != null
+                ? new ProcessChain(directory, threadCount)
+                : ProcessChain.startTemporary(workDirectory, storeCount, shardCount, threadCount);
+    }
+}

@@ -1,0 +1,31 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.scenario.Figures;
+import com.valmere.escrow.bench.scenario.FlapScenario;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "flap",
+        description = "Sells at the peak rate while the links of some stores go down and up every 1 to 7 s.",
+        footer = "  escrow bench flap --stores 12 --duration-s 600")
+final class FlapCommand extends ScenarioCommand {
+    @Mixin
+    private TimeOptions time;
+
+    @Mixin
+    private PeakTrafficOptions traffic;
+
+    @Mixin
+    private SizedChainSelection selection;
+
+    @Override
+    Figures runScenario() throws IOException {
+        try (Chain chain = selection.openChain()) {
+            return new FlapScenario(traffic.createSettings(chain), time.warmup, time.duration)
+                    .run(chain, this::printProgress);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.scenario.Figures;
+import com.valmere.escrow.bench.scenario.FlashSaleScenario;
+import com.valmere.escrow.bench.scenario.FlashSaleScenario.Round;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "flash-sale",
+        description = "Sells a scarce item to three times as many customers, with and without stores that are cut off.",
+        footer = {"  escrow bench flash-sale", "  escrow bench flash-sale --rounds connected,deserted --units 4000"})
+final class FlashSaleCommand extends ScenarioCommand {
+    @Option(
+            names = "--units",
+            paramLabel = "N",
+            defaultValue = "40000",
+            converter = OptionTypes.PositiveCount.class,
+            description = "The stock. Default: ${DEFAULT-VALUE}.")
+    private int unitCount;
+
+    @Option(
+            names = "--duration-s",
+            paramLabel = "SECONDS",
+            defaultValue = "60",
+            converter = OptionTypes.PositiveSeconds.class,
+            description = "How long customers come in each round. Default: ${DEFAULT-VALUE}.")
+    private Duration duration;
+
+    @Option(
+            names = "--cut-after-s",
+            paramLabel = "SECONDS",
+            defaultValue = "5",
+            converter = OptionTypes.Seconds.class,
+            description = "When the rounds busy and deserted cut stores off. Default: ${DEFAULT-VALUE}.")
+    private Duration timeBeforeCut;
+
+    @Option(
+            names = "--rounds",
+            paramLabel = "ROUND",
+            split = ",",
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+    private List<Round> rounds = List.of(Round.values());
+
+    @Mixin
+    private SeedOption seedOption;
+
+    @Mixin
+    private SizedChainSelection selection;
+
+    @Override
+    Figures runScenario() throws IOException {
+        try (Chain chain = selection.openChain()) {
+            return new FlashSaleScenario(seedOption.seed, unitCount, duration, timeBeforeCut, rounds)
+                    .run(chain, this::printProgress);
+        }
+    }
+}

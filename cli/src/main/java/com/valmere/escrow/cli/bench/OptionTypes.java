@@ -1,0 +1,59 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.cli.Converters;
+import com.valmere.escrow.traffic.SyntheticBaskets;
+import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Checks the numbers that scenarios take, so that a bad one is a usage error that names its option. */
+final class OptionTypes {
+    private static final int MAX_COUNT = 999_999_999;
+
+    private OptionTypes() {}
+
+    static final class PositiveNumber implements ITypeConverter<Double> {
+        @Override
+        public Double convert(String text) {
+            if (!text.matches("\\d{1,9}(\\.\\d{1,6})?") || Double.parseDouble(text) == 0) {
+                throw new TypeConversionException("'" + text + "' is not a positive number such as 30 or 0.5");
+            }
+            return Double.valueOf(text);
+        }
+    }
+
+    static final class Count implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return Converters.parseInteger(text, 0, MAX_COUNT);
+        }
+    }
+
+    static final class PositiveCount implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return Converters.parseInteger(text, 1, MAX_COUNT);
+        }
+    }
+
+    static final class ItemCount implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return Converters.parseInteger(text, SyntheticBaskets.MIN_ITEM_COUNT, MAX_COUNT);
+        }
+    }
+
+    static final class Seconds implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return Duration.ofMillis(Math.round(1_000 * new Converters.NonNegativeNumber().convert(text)));
+        }
+    }
+
+    static final class PositiveSeconds implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return Duration.ofNanos(Math.round(1e9 * new PositiveNumber().convert(text)));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.cli.Converters;
+import com.valmere.escrow.cluster.CommandException;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Selects the chain of a scenario that cuts some stores off and compares them with the others. */
+final class SizedChainSelection {
+    @Option(
+            names = "--stores",
+            paramLabel = "N",
+            defaultValue = "6",
+            converter = Converters.StoreNumber.class,
+            description = "The stores of the temporary chain; a sixth of them are cut. Default: ${DEFAULT-VALUE}.")
+    private int storeCount;
+
+    @Mixin
+    private ChainSelection selection;
+
+    Chain openChain() throws IOException {
+        Chain chain = selection.openChain(storeCount);
+        if (chain.getStoreCount() < 2) {
+            chain.close();
+            throw new CommandException("this scenario needs a chain of at least 2 stores");
+        }
+        return chain;
+    }
+}

@@ -1,0 +1,46 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.scenario.TrafficSettings;
+import com.valmere.escrow.traffic.Members;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that shape generated traffic. */
+final class TrafficOptions {
+
+    @Option(
+            names = "--items",
+            paramLabel = "N",
+            defaultValue = "400000",
+            converter = OptionTypes.ItemCount.class,
+            description = "The size of the catalog. Default: ${DEFAULT-VALUE}.")
+    private int itemCount;
+
+    @Option(
+            names = "--accounts",
+            paramLabel = "N",
+            converter = OptionTypes.Count.class,
+            description = "The loyalty accounts. Default: " + Members.ACCOUNTS_PER_STORE + " for each store.")
+    private @Nullable Integer accountCount;
+
+    @Option(
+            names = "--baskets",
+            paramLabel = "FILE",
+            description = "Replay these baskets: one a line, as comma-separated item names. They replace the catalog.")
+    private @Nullable String basketsFile;
+
+    @Mixin
+    private SeedOption seedOption;
+
+    TrafficSettings createSettings(int storeCount, double salesPerSecond) {
+        return new TrafficSettings(
+                seedOption.seed,
+                storeCount,
+                salesPerSecond,
+                itemCount,
+                Objects.requireNonNullElse(accountCount, storeCount * Members.ACCOUNTS_PER_STORE),
+                basketsFile);
+    }
+}
