@@ -9,6 +9,10 @@
   <artifactId>escrow-hub</artifactId>
   <description>The hub node: ledger shard, gateway, archive, outbox, hub API and console.</description>
 
+  <properties>
+    <selenium.version>4.53.0</selenium.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
@@ -24,6 +28,18 @@
       <groupId>com.valmere.escrow</groupId>
       <artifactId>escrow-simulator</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>${selenium.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-support</artifactId>
+      <version>${selenium.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -217,9 +217,9 @@ paths:
         default: {$ref: '#/components/responses/Problem'}
   /v1/status:
     get:
-      tags: [store]
+      tags: [store, hub]
       operationId: getStatus
-      summary: Read this node's view of its store
+      summary: Read this node's view of its store or shard
       responses:
         '200':
           description: The node's status.
@@ -227,13 +227,22 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [store, node, is_leader, mode, position]
+                required: [node, is_leader]
+                oneOf:
+                  - required: [store, mode, position]
+                  - required: [hub, shard, shard_count, leader, is_ready, ledger_index]
                 properties:
                   store: {$ref: '#/components/schemas/Store'}
                   node: {type: string}
                   is_leader: {type: boolean}
                   mode: {$ref: '#/components/schemas/Mode'}
                   position: {$ref: '#/components/schemas/Count'}
+                  hub: {type: integer}
+                  shard: {type: integer}
+                  shard_count: {type: integer}
+                  leader: {type: [string, 'null']}
+                  is_ready: {type: boolean}
+                  ledger_index: {$ref: '#/components/schemas/Count'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/rules:
     get:
@@ -370,7 +379,7 @@ paths:
                 quantity: {type: integer, format: int64, description: Negative to remove units.}
                 reason: {type: string, maxLength: 256}
                 allocation:
-                  type: string
+                  enum: [policy, even]
                   description: '`even` splits added units over all stores at once. By default the policy allocates them.'
       responses:
         '201':
@@ -416,6 +425,19 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/StoreProgress'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      tags: [hub]
+      operationId: openStore
+      summary: Open a store, which gets its slices when it first connects
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200': {$ref: '#/components/responses/StoreProgress'}
+        '201': {$ref: '#/components/responses/StoreProgress'}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: The number belongs to a retired store.
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/operations:
     get:
@@ -489,6 +511,7 @@ paths:
       operationId: listExternalActions
       summary: List supplier charges and compensation notices with their states
       parameters:
+        - {name: state, in: query, schema: {enum: [pending, done, failed, in_doubt]}}
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
@@ -502,6 +525,302 @@ paths:
                 required: [external_actions]
                 properties:
                   external_actions: {type: array, items: {$ref: '#/components/schemas/ExternalAction'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/external-actions/{id}:
+    get:
+      tags: [hub]
+      operationId: getExternalAction
+      summary: Read one external action
+      parameters:
+        - $ref: '#/components/parameters/ActionId'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/ExternalAction'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/external-actions/{id}/retry:
+    post:
+      tags: [hub]
+      operationId: retryExternalAction
+      summary: Send a failed or in-doubt action again, under the same idempotency key
+      description: If the receiver ran an in-doubt action and cannot deduplicate, it runs twice.
+      parameters:
+        - $ref: '#/components/parameters/ActionId'
+      responses:
+        '200': {$ref: '#/components/responses/ExternalAction'}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: The action is neither failed nor in doubt.
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/external-actions/{id}/resolve:
+    post:
+      tags: [hub]
+      operationId: resolveExternalAction
+      summary: Record the real outcome of a failed or in-doubt action, without sending it
+      parameters:
+        - $ref: '#/components/parameters/ActionId'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: {enum: [done, failed]}
+                note: {type: string, minLength: 1, maxLength: 256}
+      responses:
+        '200': {$ref: '#/components/responses/ExternalAction'}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: The action is neither failed nor in doubt.
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/feed:
+    get:
+      tags: [hub]
+      operationId: readFeed
+      summary: Follow imports, adjustments and compensations
+      description: Save `cursor`, and pass it as `after` later, to any hub, to get exactly the entries added since.
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [entries]
+                properties:
+                  entries: {type: array, items: {$ref: '#/components/schemas/FeedEntry'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/items:
+    get:
+      tags: [hub]
+      operationId: listItems
+      summary: List all items
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: '#/components/schemas/Item'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/overcommitted-items:
+    get:
+      tags: [hub]
+      operationId: listOvercommittedItems
+      summary: List the items whose slices exceed their stock
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: '#/components/schemas/Item'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/balances:
+    get:
+      tags: [hub]
+      operationId: listBalances
+      summary: List all accounts and gift cards
+      parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [balances]
+                properties:
+                  balances: {type: array, items: {$ref: '#/components/schemas/Balance'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/retire:
+    post:
+      tags: [hub]
+      operationId: retireStore
+      summary: Close a store for good, and return its slices to the pool
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                force: {type: boolean, description: Do not wait for the store. Sales that it has not reported are lost.}
+      responses:
+        '200': {$ref: '#/components/responses/StoreProgress'}
+        '202':
+          $ref: '#/components/responses/StoreProgress'
+          description: The store has not yet released its slices. Repeat the request.
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/links:
+    get:
+      tags: [hub]
+      operationId: listLinks
+      summary: List when the shard leaders last heard from each store
+      responses:
+        '200':
+          description: Every store.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [links]
+                properties:
+                  links: {type: array, items: {$ref: '#/components/schemas/Link'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/imports/products:
+    post:
+      tags: [hub]
+      operationId: importProducts
+      summary: Load a batch of products
+      description: Rows that exist are skipped, so a request is safe to repeat. An invalid row changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: array, maxItems: 20000, items: {$ref: '#/components/schemas/ProductRow'}}
+      responses:
+        '200': {$ref: '#/components/responses/ImportCounts'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/imports/accounts:
+    post:
+      tags: [hub]
+      operationId: importAccounts
+      summary: Load a batch of loyalty accounts
+      description: Rows that exist are skipped, so a request is safe to repeat. An invalid row changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: array, maxItems: 20000, items: {$ref: '#/components/schemas/AccountRow'}}
+      responses:
+        '200': {$ref: '#/components/responses/ImportCounts'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/imports/demand:
+    post:
+      tags: [hub]
+      operationId: importDemand
+      summary: Set the expected demand of stores, for a cold start
+      description: Rows that name an unknown item or store are skipped.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: array, maxItems: 20000, items: {$ref: '#/components/schemas/DemandRow'}}
+      responses:
+        '200': {$ref: '#/components/responses/ImportCounts'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/propagation:
+    get:
+      tags: [hub]
+      operationId: awaitPropagation
+      summary: Wait until connected stores hold every slice and allowance issued before this request
+      parameters:
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, maximum: 20000, default: 10000}}
+      responses:
+        '200':
+          description: The count is 0, or the timeout has passed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lagging_store_count]
+                properties:
+                  lagging_store_count: {$ref: '#/components/schemas/Count'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/settings:
+    get:
+      tags: [hub]
+      operationId: getSettings
+      summary: Read the ledger's settings
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/Settings'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      tags: [hub]
+      operationId: updateSettings
+      summary: Change the settings given
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Settings'}
+      responses:
+        '200': {$ref: '#/components/responses/Settings'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/summary:
+    get:
+      tags: [hub]
+      operationId: getSummary
+      summary: Read the ledger's counters, in total and by shard
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The counters.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Counters'
+                required: [shards]
+                properties:
+                  shards: {type: array, items: {$ref: '#/components/schemas/Counters'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /:
+    get:
+      tags: [hub]
+      operationId: getConsole
+      summary: Open the operations console
+      security: []
+      responses:
+        '200': {description: An HTML page that asks for a token.}
+  /console/{file}:
+    get:
+      tags: [hub]
+      operationId: getConsoleFile
+      summary: Read a script, style sheet or icon of the console
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {description: The file.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:
     put:
@@ -630,6 +949,7 @@ components:
     Store: {name: store, in: path, required: true, schema: {$ref: '#/components/schemas/Store'}}
     Till: {name: till, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
     Sequence: {name: sequence, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
+    ActionId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
     After:
       name: after
       in: query
@@ -676,6 +996,31 @@ components:
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Item'}
+    StoreProgress:
+      description: The store.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/StoreProgress'}
+    ExternalAction:
+      description: The action.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/ExternalAction'}
+    Settings:
+      description: The settings.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Settings'}
+    ImportCounts:
+      description: The batch is committed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [applied_count, skipped_count]
+            properties:
+              applied_count: {$ref: '#/components/schemas/Count'}
+              skipped_count: {$ref: '#/components/schemas/Count'}
     Problem:
       description: |
         - 400, 401, 403, 404, 413: malformed, unauthenticated, not permitted, not found, too large. Nothing changed.
@@ -905,6 +1250,7 @@ components:
       required: [next]
       properties:
         next: {type: [integer, string, 'null'], description: The `after` of the following page; null on the last.}
+        cursor: {type: string, description: 'In lists of records, an `after` from which to resume later.'}
     Item:
       type: object
       description: '`on_hand - debt` = imported + adjustments + delivered + restocked returns - `sold` - written off.'
@@ -917,10 +1263,12 @@ components:
         debt: {$ref: '#/components/schemas/Count', description: Compensated units that later stock has not repaid.}
         sold: {type: integer, format: int64, description: Net of voids.}
         held: {$ref: '#/components/schemas/Count', description: The sum of all slices.}
-        pool: {type: integer, format: int64}
+        pool: {type: integer, format: int64, description: '`on_hand - debt - held`. Negative while stock is at risk.'}
         compensated: {$ref: '#/components/schemas/Count'}
         oversell_limit: {$ref: '#/components/schemas/Count'}
         blocked: {type: boolean}
+        imported: {$ref: '#/components/schemas/Count'}
+        adjusted: {type: integer, format: int64, description: The sum of the hub's adjustments.}
     Account:
       type: object
       description: '`balance - debt` is all points credited less all points spent.'
@@ -937,6 +1285,86 @@ components:
         mode: {type: string, examples: [connected, partitioned, recovery]}
         merged_position: {$ref: '#/components/schemas/Count', description: The last position that every shard has merged.}
         archived_position: {$ref: '#/components/schemas/Count', description: The last position that this hub has archived.}
+        epoch: {$ref: '#/components/schemas/Count'}
+        open_claim_count: {$ref: '#/components/schemas/Count', description: Possible overruns that await settlement.}
+        is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}
+        is_retiring: {type: boolean}
+        is_retired: {type: boolean}
+    Balance:
+      type: object
+      required: [kind, balance, debt, held]
+      properties:
+        kind: {enum: [account, gift_card]}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        gift_card_id: {type: string, description: A one-way hash of the card's code.}
+        balance: {$ref: '#/components/schemas/Count'}
+        debt: {$ref: '#/components/schemas/Count'}
+        held: {$ref: '#/components/schemas/Count', description: The sum of all exclusive slices.}
+        imported: {$ref: '#/components/schemas/Count'}
+        is_parked: {type: boolean, description: Points were earned on an account that was never created.}
+    Link:
+      type: object
+      required: [store, silence_ms, gateway_hub, reported_position]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        silence_ms: {$ref: '#/components/schemas/Count', description: A lower bound if `gateway_hub` is null.}
+        gateway_hub: {type: [integer, 'null'], description: Null if no current leader has heard from the store.}
+        reported_position: {$ref: '#/components/schemas/Count'}
+    FeedEntry:
+      type: object
+      required: [id, type, recorded_at, data]
+      properties:
+        id: {type: integer, format: int64}
+        type: {enum: [import, adjustment, compensation]}
+        recorded_at: {type: string, format: date-time}
+        data:
+          anyOf:
+            - $ref: '#/components/schemas/Compensation'
+            - {type: object, title: import, required: [subject, row_count, total_quantity]}
+            - {type: object, title: adjustment, required: [sku, quantity, reason, idempotency_key]}
+    ProductRow:
+      type: object
+      required: [sku, name, unit, stock]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        name: {type: string, maxLength: 256}
+        unit: {$ref: '#/components/schemas/Unit'}
+        stock: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
+    AccountRow:
+      type: object
+      required: [account, points]
+      properties:
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        points: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
+        home_store: {$ref: '#/components/schemas/Store'}
+    DemandRow:
+      type: object
+      required: [store, sku, units_per_day]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        sku: {$ref: '#/components/schemas/Sku'}
+        units_per_day: {type: number, minimum: 0, maximum: 1000000000000}
+    Settings:
+      type: object
+      properties:
+        roaming_allowance_cap:
+          $ref: '#/components/schemas/Points'
+          description: The most points of one account that a partitioned store may spend without an exclusive slice.
+        reclaim_policy: {enum: [full, none, forecast]}
+        is_uniform: {type: boolean, readOnly: true, description: False if an update reached only some shards. Repeat it.}
+    Counters:
+      type: object
+      properties:
+        item_count: {$ref: '#/components/schemas/Count'}
+        account_count: {$ref: '#/components/schemas/Count', description: Includes gift cards and parked accounts.}
+        compensation_count: {$ref: '#/components/schemas/Count'}
+        overcommitted_key_count: {$ref: '#/components/schemas/Count'}
+        pending_action_count: {$ref: '#/components/schemas/Count'}
+        merged_entry_count: {$ref: '#/components/schemas/Count'}
+        borrow_count: {$ref: '#/components/schemas/Count'}
+        grant_count: {$ref: '#/components/schemas/Count'}
+        recall_count: {$ref: '#/components/schemas/Count'}
+        state_size_bytes: {$ref: '#/components/schemas/Count'}
     Compensation:
       type: object
       required: [id, kind, store, epoch, quantity, action, recorded_at]
@@ -957,6 +1385,12 @@ components:
         id: {type: [integer, string]}
         store: {$ref: '#/components/schemas/Store'}
         state: {enum: [pending, done, failed, in_doubt]}
+        type: {enum: [supplier_charge, compensation_notice]}
+        compensation: {$ref: '#/components/schemas/Compensation'}
+        recorded_at: {type: string, format: date-time}
+        idempotency_key: {type: string, description: The header of every attempt.}
+        attempt_count: {$ref: '#/components/schemas/Count'}
+        detail: {type: string, description: The last result or the operator's note.}
         till: {type: string}
         sequence: {$ref: '#/components/schemas/Count'}
         supplier: {type: string}

@@ -71,7 +71,7 @@ public final class ScriptedStore {
                         .setStore(store)
                         .setShard(shard)
                         .setStartPosition(cursor)
-                        .setEndPosition(hasEvents ? cursor + 1 : cursor)
+                        .setEndPosition(hasEvents ? cursor + eventCountPerReport : cursor)
                         .setSums(nextSums.build())
                         .setAppliedDirective(appliedDirective)
                         .setCatalogSize(catalogSize)
@@ -132,6 +132,7 @@ public final class ScriptedStore {
     public boolean appliesDirectives = true;
     public long directoryIndex = Long.MAX_VALUE;
     public int gatewayHub = 1;
+    public long eventCountPerReport = 1;
     private final Simulator simulator;
     private final int store;
     private final NodeContext context;

@@ -11,9 +11,7 @@ import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Lists the changes that originate at the hub: compensations alone, or the feed that adds imports and adjustments. */
 final class FeedEndpoints {
@@ -51,11 +49,8 @@ final class FeedEndpoints {
     }
 
     private CompletableFuture<HttpResponse> readFeed(HttpRequest request) {
-        return pages.readRecords(request, FEED).thenApply(page -> {
-            Map<String, @Nullable Object> fields = page.toFields("entries", FeedEndpoints::describeEntry);
-            fields.put("cursor", page.cursor());
-            return HttpResponse.ofJson(200, fields);
-        });
+        return pages.readRecords(request, FEED)
+                .thenApply(page -> page.toResponse("entries", FeedEndpoints::describeEntry));
     }
 
     private static Entry describeEntry(FeedEntry entry) {

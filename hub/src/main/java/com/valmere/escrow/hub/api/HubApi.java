@@ -26,5 +26,6 @@ public final class HubApi {
         new FeedEndpoints(shards).registerRoutes(routes);
         new ActionEndpoints(shards).registerRoutes(routes);
         new ChainEndpoints(shards).registerRoutes(routes);
+        ConsoleEndpoints.registerRoutes(routes);
     }
 }

@@ -32,15 +32,12 @@ final class Pages {
 
     /** {@code cursor} is the position after the last element, whether or not more follow. */
     record Result<T>(List<T> elements, String cursor, boolean hasMore) {
-        Map<String, @Nullable Object> toFields(String name, Function<T, ?> view) {
+        HttpResponse toResponse(String name, Function<T, ?> view) {
             Map<String, @Nullable Object> fields = new LinkedHashMap<>();
             fields.put(name, elements.stream().map(view).toList());
             fields.put("next", hasMore ? cursor : null);
-            return fields;
-        }
-
-        HttpResponse toResponse(String name, Function<T, ?> view) {
-            return HttpResponse.ofJson(200, toFields(name, view));
+            fields.put("cursor", cursor);
+            return HttpResponse.ofJson(200, fields);
         }
     }
 
@@ -65,7 +62,7 @@ final class Pages {
     <T> CompletableFuture<Result<T>> readKeys(
             HttpRequest request, QueryKind queryKind, Function<QueryResult, List<T>> elements) {
         long[] cursor = parseCursor(request, 2);
-        if (cursor[0] < 0 || cursor[0] >= shards.count()) {
+        if (cursor[0] < 0 || cursor[0] > shards.count()) {
             throw createCursorProblem();
         }
         return new KeyScan<>(request, queryKind, elements).readFrom((int) cursor[0] + 1, cursor[1]);

@@ -1,0 +1,101 @@
+// The hub API, and the parts of its documents that the console reads.
+
+/**
+ * @typedef {{store: number, mode: string, merged_position: number, archived_position: number,
+ *     open_claim_count: number, is_retired: boolean}} Store
+ * @typedef {{store: number, silence_ms: number, gateway_hub: ?number, reported_position: number}} Link
+ * @typedef {{sku: string, name: string, unit: string, on_hand: number, debt: number, sold: number, held: number,
+ *     pool: number, compensated: number, oversell_limit: number, blocked: boolean}} Item
+ * @typedef {{store: number, held: number, mode: string, has_applied_directives: boolean}} Slice
+ * @typedef {{id: number, sku?: string, account?: string, store: number, quantity: number, action: string,
+ *     recorded_at: string}} Compensation
+ * @typedef {{id: number, store: number, state: string, supplier?: string, amount?: number,
+ *     compensation?: Compensation, attempt_count: number, detail: string, recorded_at: string}} ExternalAction
+ */
+
+const TOKEN_KEY = 'escrow-token';
+const TIMEOUT_MS = 10_000;
+
+export class ApiError extends Error {
+  /** @param {number} status @param {string} detail */
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/**
+ * Keeps the token until this tab is closed.
+ * @param {string} token
+ */
+export function saveToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function deleteToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+/**
+ * @param {string} method @param {string} target @param {object} [body]
+ * @returns {Promise<any>}
+ */
+export async function sendRequest(method, target, body) {
+  const timeout = new AbortController();
+  setTimeout(() => timeout.abort(), TIMEOUT_MS);
+  const response = await fetch(target, {
+    method,
+    headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, 'Content-Type': 'application/json'},
+    body: body && JSON.stringify(body),
+    cache: 'no-store',
+    signal: timeout.signal,
+  });
+  const document = JSON.parse(await response.text(), keepLargeInteger);
+  if (!response.ok) {
+    throw new ApiError(response.status, document.detail);
+  }
+  return document;
+}
+
+/**
+ * Keeps a 64-bit integer as its digits, where a JavaScript number would round it.
+ * @param {string} _key @param {unknown} value @param {{source?: string}} [context]
+ */
+function keepLargeInteger(_key, value, context) {
+  return Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
+}
+
+/** Reads the ledger, either as it is now or as this hub last saw it. */
+export class LedgerReader {
+  /** @param {boolean} isStale */
+  constructor(isStale) {
+    this.isStale = isStale;
+  }
+
+  /** @param {string} path @param {Record<string, string>} [parameters] */
+  read(path, parameters = {}) {
+    const query = new URLSearchParams(this.isStale ? {...parameters, consistency: 'stale'} : parameters);
+    return sendRequest('GET', `${path}?${query}`);
+  }
+
+  /**
+   * Calls `consumePage` with every page of a list.
+   * @param {string} path @param {string} after @param {(page: any) => void} consumePage
+   */
+  async readPages(path, after, consumePage) {
+    for (let next = after; next !== null; ) {
+      const page = await this.read(path, {after: next, limit: '10000'});
+      consumePage(page);
+      next = page.next;
+    }
+  }
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof ApiError ? error.message : `the hub node does not answer (${error})`;
+}

@@ -1,0 +1,128 @@
+// Builds the page. Strings become text nodes and never markup, so user text cannot run.
+
+/** @typedef {Node | string | number} Content */
+
+/**
+ * @template Row
+ * @typedef {{title: string, getCell: (row: Row) => Content, isNumber?: boolean}} Column
+ */
+
+const MAX_ROW_COUNT = 200;
+
+/** @param {string} id */
+export function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} id */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/** @param {string} tag @param {string} className @param {...Content} children */
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children.map((child) => (typeof child === 'number' ? formatNumber(child) : child)));
+  return element;
+}
+
+/**
+ * Replaces an element's content unless it is equal, which keeps the focus and the selection across refreshes.
+ * @param {string} id @param {...Node} children
+ */
+export function setContent(id, ...children) {
+  const element = getElement(id);
+  const isEqual =
+    element.childNodes.length === children.length &&
+    children.every((child, index) => child.isEqualNode(element.childNodes[index]));
+  if (!isEqual) {
+    const scrollTop = element.querySelector('.scroll')?.scrollTop ?? 0;
+    element.replaceChildren(...children);
+    element.querySelector('.scroll')?.scrollTo(0, scrollTop);
+  }
+}
+
+/** @param {string} formId @param {(fields: Record<string, string>) => void} handleFields */
+export function addSubmitListener(formId, handleFields) {
+  const form = /** @type {HTMLFormElement} */ (getElement(formId));
+  form.addEventListener('submit', (event) => {
+    event.preventDefault();
+    const inputs = [...form.querySelectorAll('input')];
+    handleFields(Object.fromEntries(inputs.map((input) => [input.name, input.value])));
+  });
+}
+
+/** @param {string} label @param {() => void} handleClick */
+export function createButton(label, handleClick) {
+  const button = createElement('button', '', label);
+  button.addEventListener('click', handleClick);
+  return button;
+}
+
+/** @param {string} state a mode, or the state of an external action */
+export function createBadge(state) {
+  return createElement('span', `badge ${state}`, state.replace('_', ' '));
+}
+
+/** @param {number} value @param {number} max */
+export function createProgress(value, max) {
+  return Object.assign(document.createElement('progress'), {max: max || 1, value: max ? value : 1});
+}
+
+/** @param {Record<string, Content>} figures */
+export function createFigures(figures) {
+  return Object.entries(figures).map(([label, value]) =>
+    createElement('div', '', createElement('dt', '', label), createElement('dd', '', value)));
+}
+
+/**
+ * @template Row
+ * @param {Row[]} rows @param {string} emptyText @param {Column<Row>[]} columns
+ */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) {
+    return createElement('p', 'note', emptyText);
+  }
+  /** @param {string} tag @param {(column: Column<Row>) => Content} getContent */
+  const createRow = (tag, getContent) =>
+    createElement('tr', '', ...columns.map((column) =>
+      createElement(tag, column.isNumber ? 'number' : '', getContent(column))));
+  const shownRows = rows.slice(0, MAX_ROW_COUNT).map((row) => createRow('td', (column) => column.getCell(row)));
+  const table = createElement(
+    'table', '',
+    createElement('thead', '', createRow('th', (column) => column.title)),
+    createElement('tbody', '', ...shownRows));
+  const omission = `Showing the first ${MAX_ROW_COUNT} of ${formatNumber(rows.length)} rows.`;
+  return rows.length > MAX_ROW_COUNT ? createElement('div', '', table, createElement('p', 'note', omission)) : table;
+}
+
+/** @param {number} value */
+export function formatNumber(value) {
+  return value.toLocaleString('en-US');
+}
+
+/** @param {number} value */
+export function formatCompact(value) {
+  return value.toLocaleString('en-US', {notation: 'compact', maximumSignificantDigits: 3});
+}
+
+/** @param {string} isoTime */
+export function formatTime(isoTime) {
+  return isoTime.slice(0, 19).replace('T', ' ');
+}
+
+/** @param {number} durationMs */
+export function formatDuration(durationMs) {
+  const seconds = Math.floor(durationMs / 1000);
+  const minutes = Math.floor(seconds / 60);
+  if (minutes >= 60) {
+    return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  }
+  return minutes > 0 ? `${minutes} min ${seconds % 60} s` : `${seconds} s`;
+}
+
+/** @template Row @param {Row[]} rows @param {(row: Row) => number} getValue */
+export function sumRows(rows, getValue) {
+  return rows.reduce((sum, row) => sum + getValue(row), 0);
+}

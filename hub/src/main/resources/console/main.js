@@ -1,0 +1,106 @@
+// Signs the operator in, and refreshes every panel, one refresh at a time.
+
+import {ApiError, LedgerReader, deleteToken, describeError, hasToken, saveToken, sendRequest} from './api.js';
+import {addSubmitListener, createFigures, getElement, setContent} from './dom.js';
+import {initializeItems, refreshStockAtRisk, refreshWatchedItem} from './items.js';
+import {initializeLookups} from './lookups.js';
+import {initializeRecords, refreshActions, refreshCompensations} from './records.js';
+import {initializeStores, refreshStores} from './stores.js';
+
+const REFRESH_INTERVAL_MS = 2000;
+const STALE_WARNING = 'This hub cannot confirm that it is up to date. The figures are its last known state.';
+
+let reader = new LedgerReader(false);
+let isRefreshing = false;
+let isRefreshRequested = false;
+
+/** @param {string} text empty to hide the banner */
+function showBanner(text) {
+  getElement('banner').textContent = text;
+  getElement('banner').hidden = text === '';
+}
+
+function showCurrentView() {
+  getElement('sign-in').hidden = hasToken();
+  getElement('dashboard').hidden = !hasToken();
+  getElement('sign-out').hidden = !hasToken();
+}
+
+/** Reads the summary, and falls back to stale reads if the hub is isolated. */
+async function readSummary() {
+  try {
+    const summary = await new LedgerReader(false).read('/v1/summary');
+    reader = new LedgerReader(false);
+    return summary;
+  } catch (error) {
+    if (!(error instanceof ApiError && error.status === 503)) {
+      throw error;
+    }
+    reader = new LedgerReader(true);
+    showBanner(STALE_WARNING);
+    return reader.read('/v1/summary');
+  }
+}
+
+async function refreshPanels() {
+  const [status, summary] = await Promise.all([sendRequest('GET', '/v1/status'), readSummary()]);
+  showCurrentView();
+  const refreshes = /** @type {const} */ ([
+    refreshStores(reader),
+    refreshActions(reader),
+    refreshWatchedItem(reader),
+    refreshStockAtRisk(reader),
+    refreshCompensations(reader),
+  ]);
+  // No panel may still be reading when a failure lets the next refresh begin.
+  await Promise.allSettled(refreshes);
+  const [storeTotals, actionTotals] = await Promise.all(refreshes);
+  setContent('totals', ...createFigures({
+    ...storeTotals,
+    'Keys at risk': summary.overcommitted_key_count,
+    Compensations: summary.compensation_count,
+    'Pending actions': summary.pending_action_count,
+    ...actionTotals,
+  }));
+  getElement('node-status').textContent =
+    `${status.node} · ${status.shard_count} shards · updated ${new Date().toLocaleTimeString()}`;
+  showBanner(reader.isStale ? STALE_WARNING : '');
+}
+
+/** @param {unknown} error */
+function showFailure(error) {
+  if (error instanceof ApiError && [401, 403].includes(error.status)) {
+    deleteToken();
+    showCurrentView();
+    showBanner('The hub does not accept this token.');
+  } else {
+    showBanner(`The page is not up to date: ${describeError(error)}`);
+  }
+}
+
+async function requestRefresh() {
+  isRefreshRequested = true;
+  while (isRefreshRequested && !isRefreshing && hasToken()) {
+    isRefreshRequested = false;
+    isRefreshing = true;
+    await refreshPanels().catch(showFailure);
+    isRefreshing = false;
+  }
+}
+
+addSubmitListener('sign-in', ({token}) => {
+  saveToken(token.trim());
+  /** @type {HTMLFormElement} */ (getElement('sign-in')).reset();
+  requestRefresh();
+});
+getElement('sign-out').addEventListener('click', () => {
+  deleteToken();
+  location.reload();
+});
+initializeStores();
+initializeItems(requestRefresh);
+initializeRecords(requestRefresh);
+initializeLookups(() => reader);
+showCurrentView();
+requestRefresh();
+setInterval(() => document.hidden || isRefreshing || requestRefresh(), REFRESH_INTERVAL_MS);

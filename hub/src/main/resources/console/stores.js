@@ -1,0 +1,144 @@
+// The grid of all stores, and the table of their contact and backlog.
+
+import {sendRequest} from './api.js';
+import {
+  createBadge, createElement, createProgress, createTable, formatCompact, formatDuration, getElement, getInput,
+  setContent, sumRows,
+} from './dom.js';
+
+/** @typedef {import('./api.js').Store & {link?: import('./api.js').Link}} StoreRow */
+
+const MODE_ORDER = ['recovery', 'partitioned', 'connected', 'retired'];
+const MAX_LARGE_CELL_COUNT = 150;
+const CONTACT_TIMEOUT_MS = 3000;
+
+/** A connected store with a larger backlog is still uploading the history of a cut. */
+const MAX_STEADY_BACKLOG = 1000;
+
+/**
+ * The largest backlog of each recovering store, against which its progress is drawn.
+ * @type {Map<number, number>}
+ */
+const peakBacklogByStore = new Map();
+
+/** @type {StoreRow[]} */
+let stores = [];
+
+export function initializeStores() {
+  getElement('store-mode').addEventListener('input', renderTable);
+  getElement('store-number').addEventListener('input', renderTable);
+  getElement('store-grid').addEventListener('click', (event) => {
+    getInput('store-mode').value = '';
+    getInput('store-number').value = /** @type {HTMLElement} */ (event.target).dataset.store ?? '';
+    renderTable();
+  });
+}
+
+/**
+ * Returns the totals for the top of the page.
+ * @param {import('./api.js').LedgerReader} reader
+ */
+export async function refreshStores(reader) {
+  /** @type {import('./api.js').Store[]} */
+  const ledgerStores = [];
+  // Only the shard leaders know the time since contact, and a stale read means that one is out of reach.
+  /** @type {[{links: import('./api.js').Link[]}, void]} */
+  const [{links}] = await Promise.all([
+    reader.isStale ? {links: []} : sendRequest('GET', '/v1/links'),
+    reader.readPages('/v1/stores', '0', (page) => ledgerStores.push(...page.stores)),
+  ]);
+  const linkByStore = new Map(links.map((link) => [link.store, link]));
+  stores = ledgerStores.map((store) => ({
+    ...store,
+    mode: store.is_retired ? 'retired' : store.mode,
+    link: linkByStore.get(store.store),
+  }));
+  updatePeakBacklogs();
+  renderGrid();
+  renderTable();
+  return {
+    Connected: countStores('connected'),
+    'In recovery': countStores('recovery'),
+    Partitioned: countStores('partitioned'),
+    'Events to merge': formatCompact(sumRows(stores, getMergeBacklog)),
+    'Events to archive': formatCompact(sumRows(stores, getArchiveBacklog)),
+  };
+}
+
+/** @param {string} mode */
+function countStores(mode) {
+  return stores.filter((store) => store.mode === mode).length;
+}
+
+/**
+ * The end of the store's event log, as far as the hubs know it.
+ * @param {StoreRow} store
+ */
+function getKnownPosition(store) {
+  return Math.max(store.merged_position, store.archived_position, store.link?.reported_position ?? 0);
+}
+
+/** @param {StoreRow} store */
+function getMergeBacklog(store) {
+  return getKnownPosition(store) - store.merged_position;
+}
+
+/** @param {StoreRow} store */
+function getArchiveBacklog(store) {
+  return getKnownPosition(store) - store.archived_position;
+}
+
+/** @param {StoreRow} store */
+function createRecoveryProgress(store) {
+  const backlog = getMergeBacklog(store) + getArchiveBacklog(store);
+  const peakBacklog = peakBacklogByStore.get(store.store);
+  return peakBacklog === undefined ? '' : createProgress(peakBacklog - backlog, peakBacklog);
+}
+
+function updatePeakBacklogs() {
+  for (const store of stores) {
+    const isInContact = store.link?.gateway_hub && store.link.silence_ms < CONTACT_TIMEOUT_MS;
+    const backlog = getMergeBacklog(store) + getArchiveBacklog(store);
+    if (isInContact && (store.mode === 'recovery' || backlog > MAX_STEADY_BACKLOG)) {
+      peakBacklogByStore.set(store.store, Math.max(backlog, peakBacklogByStore.get(store.store) ?? 0));
+    } else {
+      peakBacklogByStore.delete(store.store);
+    }
+  }
+}
+
+function renderGrid() {
+  getElement('store-grid').classList.toggle('few', stores.length <= MAX_LARGE_CELL_COUNT);
+  setContent('store-grid', ...stores.map((store) => {
+    const cell = createElement('div', store.mode);
+    cell.dataset.store = String(store.store);
+    cell.title = `Store ${store.store}: ${store.mode}`;
+    return cell;
+  }));
+}
+
+/** @param {StoreRow} store */
+function formatContact({link}) {
+  if (link === undefined) {
+    return 'unknown';
+  }
+  return `${link.gateway_hub === null ? 'over ' : ''}${formatDuration(link.silence_ms)} ago`;
+}
+
+function renderTable() {
+  const mode = getInput('store-mode').value;
+  const number = getInput('store-number').value;
+  const rows = stores
+    .filter((store) => (mode === '' || store.mode === mode) && (number === '' || store.store === Number(number)))
+    .sort((first, second) => MODE_ORDER.indexOf(first.mode) - MODE_ORDER.indexOf(second.mode)
+      || getArchiveBacklog(second) - getArchiveBacklog(first));
+  setContent('store-table', createTable(rows, 'No store matches.', [
+    {title: 'Store', getCell: (store) => String(store.store)},
+    {title: 'Mode', getCell: (store) => createBadge(store.mode)},
+    {title: 'Last contact', getCell: formatContact},
+    {title: 'To merge', getCell: getMergeBacklog, isNumber: true},
+    {title: 'To archive', getCell: getArchiveBacklog, isNumber: true},
+    {title: 'Claims', getCell: (store) => store.open_claim_count, isNumber: true},
+    {title: 'Recovery', getCell: createRecoveryProgress},
+  ]));
+}

@@ -1,0 +1,204 @@
+package com.valmere.escrow.hub.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.ScriptedStore;
+import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import com.valmere.escrow.simulator.Simulator;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.openqa.selenium.Alert;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+
+/** Drives the console in Chromium, against a simulated chain of 1,800 stores in a storm. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleTest {
+    private static final int STORE_COUNT = 1_800;
+    private static final String FLASH_SKU = "4006381333931";
+    private static final IntPredicate IS_CUT_OFF = store -> store > 610 && store <= 910;
+
+    private Browser browser;
+    private SimulatedHubs hubs;
+    private SimulatorHttpBridge bridge;
+
+    @BeforeAll
+    void startChain() throws IOException {
+        browser = new Browser();
+        Simulator simulator = new Simulator(1, SimulatedHubs.SHARD_COUNT);
+        Receiver supplier = new Receiver(URI.create("http://supplier.test/"), 0);
+        hubs = new SimulatedHubs(simulator, new HubSettings(STORE_COUNT, supplier, null, ConsoleTest::answerCharge));
+        simulateStorm(simulator, ScriptedStore.connectStores(simulator, STORE_COUNT));
+        bridge = new SimulatorHttpBridge(hubs, NodeId.ofHub(1, 1));
+    }
+
+    private static CompletableFuture<HttpSender.Result> answerCharge(URI url, String key, byte[] body) {
+        boolean isRejected = new String(body, StandardCharsets.UTF_8).contains("dairy");
+        return CompletableFuture.completedFuture(
+                isRejected ? new HttpSender.Answered(422) : new HttpSender.Unanswered("TimeoutException"));
+    }
+
+    /** 300 stores are cut off during a flash sale. Three have recovered after overselling, and 87 are recovering. */
+    private void simulateStorm(Simulator simulator, List<ScriptedStore> stores) {
+        hubs.send("POST", "/v1/imports/accounts", "{'rows':[{'account':'42','points':1250}]}");
+        launchItem(FLASH_SKU, "Espresso machine", 36_000);
+        launchItem("5012345678900", "Storm lantern", 3_600);
+        addCharge(stores.get(11), "bakery-north");
+        addCharge(stores.get(46), "dairy-coast");
+        SimulatedNetwork.Cut cut = isolateStores(simulator, IS_CUT_OFF);
+        stores.stream().filter(store -> !IS_CUT_OFF.test(store.id.group())).forEach(store -> store.sell(FLASH_SKU, 17));
+        hubs.adjustItem(FLASH_SKU, "damage", "{'quantity':-6000,'reason':'damaged'}");
+        hubs.adjustItem("5012345678900", "flood", "{'quantity':-3600,'reason':'flooded'}");
+
+        cut.heal();
+        cut = isolateStores(simulator, IS_CUT_OFF.and(store -> store > 613));
+        for (ScriptedStore store : stores.subList(610, 613)) {
+            store.beginNewEpoch();
+            store.sell("5012345678900", 2);
+        }
+        simulator.runFor(1_500);
+
+        cut.heal();
+        isolateStores(simulator, IS_CUT_OFF.and(store -> store > 700));
+        for (ScriptedStore store : stores.subList(613, 700)) {
+            store.beginNewEpoch();
+            store.appliesDirectives = false;
+            store.eventCountPerReport = 400_000 + 3_517L * (store.id.group() * 37 % 90);
+            store.sell(FLASH_SKU, 2);
+        }
+        simulator.runFor(1_500);
+    }
+
+    private static SimulatedNetwork.Cut isolateStores(Simulator simulator, IntPredicate isIsolated) {
+        return simulator.getNetwork().isolate(id -> id.role() == NodeId.Role.STORE && isIsolated.test(id.group()));
+    }
+
+    private void launchItem(String sku, String name, long quantity) {
+        hubs.send("PUT", "/v1/items/" + sku, "{'name':'" + name + "'}");
+        hubs.adjustItem(sku, sku, "{'quantity':" + quantity + ",'reason':'launch','allocation':'even'}");
+    }
+
+    private static void addCharge(ScriptedStore store, String supplier) {
+        SupplierCharge.Builder charge = SupplierCharge.newBuilder()
+                .setPosition(1)
+                .setTill("1")
+                .setSupplier(supplier)
+                .setAmount(184_500);
+        store.getSession(store.getGateway().group()).reportFields(report -> report.addSupplierCharges(charge));
+    }
+
+    @BeforeEach
+    void signIn() {
+        browser.driver.get(bridge.getUrl());
+        if (browser.find("#sign-in").isDisplayed()) {
+            browser.submitForm("sign-in", SimulatorHttpBridge.TOKEN);
+        }
+        browser.waitForText("#totals", "Connected");
+    }
+
+    @AfterEach
+    void assertNoScriptErrorOrPolicyViolation() {
+        assertThat(browser.listErrors()).isEmpty();
+    }
+
+    @AfterAll
+    void stopBrowser() {
+        try (Browser _ = browser;
+                SimulatorHttpBridge _ = bridge) {
+            // Closes whichever was started.
+        }
+    }
+
+    @Test
+    @Order(1)
+    void showsTheStormAtFullSize() throws IOException {
+        browser.click(By.xpath("//*[@id='risk-table']//button[.='5012345678900']"));
+        browser.waitForText("#item", "Storm lantern");
+        browser.submitForm("item-form", FLASH_SKU);
+        browser.submitForm("account-form", "42");
+
+        browser.waitForText("#item", "Espresso machine");
+        browser.waitForText("#account", "1,250");
+        assertThat(browser.countElements("#store-grid > div")).isEqualTo(STORE_COUNT);
+        assertThat(browser.countElements("#store-grid > .partitioned")).isGreaterThanOrEqualTo(210);
+        Files.write(Path.of("target", "console.png"), browser.driver.getScreenshotAs(OutputType.BYTES));
+        browser.waitForText("#compensation-table", "backorder");
+
+        browser.click(By.cssSelector("#store-grid > [data-store='800']"));
+        browser.waitForText("#store-table", "800 partitioned");
+        assertThat(browser.countElements("#store-table tbody tr")).isEqualTo(1);
+    }
+
+    @Test
+    void showsNothingWithoutAValidToken() {
+        browser.click(By.id("sign-out"));
+        browser.waitForText("#sign-in", "Sign in");
+        browser.submitForm("sign-in", "wrong");
+
+        browser.waitForText("#banner", "does not accept this token");
+        assertThat(browser.find("#dashboard").isDisplayed()).isFalse();
+        assertThat(browser.countElements("#store-grid > div")).isZero();
+    }
+
+    @Test
+    void rendersUserTextAsText() {
+        String markup = "<img src=x onerror=alert(1)>";
+        bridge.runExclusively(() -> hubs.send("PUT", "/v1/items/markup", "{'name':'" + markup + "'}"));
+
+        browser.submitForm("item-form", "markup");
+        browser.waitForText("#item", markup);
+        browser.submitForm("item-form", markup);
+        browser.waitForText("#item", "no item with sku " + markup);
+
+        assertThat(browser.countElements("img")).isZero();
+    }
+
+    @Test
+    void retriesAndResolvesExternalActions() {
+        browser.click(By.xpath("//tr[contains(., 'dairy')]//button[.='Retry']"));
+        browser.driver.switchTo().alert().accept();
+        browser.waitForText("#action-result", "is now pending");
+
+        browser.click(By.xpath("//tr[contains(., 'bakery')]//button[.='Mark done']"));
+        Alert prompt = browser.driver.switchTo().alert();
+        prompt.sendKeys("on the statement");
+        prompt.accept();
+        browser.waitForText("#action-result", "is now done");
+
+        bridge.runExclusively(() -> assertThat(
+                        hubs.get("/v1/external-actions?state=done").body().toString())
+                .contains("bakery", "on the statement"));
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void warnsWhenTheHubIsIsolated() {
+        bridge.runExclusively(
+                () -> hubs.simulator.getNetwork().isolate(id -> id.role() == NodeId.Role.HUB && id.replica() == 1));
+
+        browser.waitForText("#banner", "cannot confirm that it is up to date");
+        browser.waitForText("#store-table", "unknown");
+    }
+}
