@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
         sortSynopsis = false,
         footerHeading = "%nExamples:%n",
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             ImportCommand.class,
             AuditCommand.class,

@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
             HostCommand.ListNodes.class,
             HostCommand.Export.class,
             HostCommand.Format.class,
+            HostCommand.Trust.class,
             HostCommand.Start.class,
             HostCommand.Stop.class
         },
@@ -46,12 +47,8 @@ final class HostCommand {
         @Option(names = "--host", paramLabel = "HOST", required = true, description = "A host as 'init' was given it.")
         String host;
 
-        @Option(
-                names = "--store",
-                paramLabel = "N",
-                converter = Converters.StoreNumber.class,
-                description = "Only the host's nodes of this store.")
-        private int store;
+        @Option(names = "--node", paramLabel = "NODE_ID", split = ",", description = "Only these nodes of the host.")
+        private List<NodeId> selectedNodes = List.of();
 
         abstract void handleNodes(List<NodePlacement> nodes) throws IOException;
 
@@ -59,11 +56,10 @@ final class HostCommand {
         final void execute() throws IOException {
             List<NodePlacement> nodes = directory.readDeployment().nodes().stream()
                     .filter(node -> node.advertisedHost().equals(host))
-                    .filter(node -> store == 0
-                            || node.id().equals(NodeId.ofStore(store, node.id().replica())))
+                    .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node.id()))
                     .toList();
-            if (nodes.isEmpty()) {
-                throw new CommandException("no such node is on the host " + host + ". 'escrow cluster status --dir "
+            if (nodes.size() < Math.max(1, selectedNodes.size())) {
+                throw new CommandException("the host " + host + " has no such node. 'escrow cluster status --dir "
                         + directory.path + "' lists the nodes with their hosts.");
             }
             handleNodes(nodes);
@@ -112,6 +108,22 @@ final class HostCommand {
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().formatNodes(nodes);
             getOutput().printf("Formatted %d nodes.%n", nodes.size());
+        }
+    }
+
+    @Command(
+            name = "trust",
+            description = {
+                "Lets stopped nodes vote with data directories that are copies.",
+                "Use it only after all three nodes of a group were moved or restored. What the group acknowledged after"
+                        + " the copy was made is lost. One restored node needs no command: it catches up by itself."
+            },
+            footer = "  escrow host trust --dir /var/lib/escrow --host node1 --node hub-1-1,hub-1-2")
+    static final class Trust extends HostSubcommand {
+        @Override
+        void handleNodes(List<NodePlacement> nodes) throws IOException {
+            openProcesses().trustNodes(nodes);
+            getOutput().printf("%d nodes may vote with their data.%n", nodes.size());
         }
     }
 

@@ -154,8 +154,8 @@ final class StoreCommand {
         private boolean isForced;
 
         @Option(
-                names = "--timeout-seconds",
-                paramLabel = "S",
+                names = "--timeout-s",
+                paramLabel = "SECONDS",
                 converter = Converters.NonNegativeNumber.class,
                 description = "How long to wait for the store. Default: 60.")
         private double timeoutSeconds = 60;

@@ -68,6 +68,7 @@ class ClusterCommandTest {
             starts.add(Distribution.buildCommand("cluster", "start", "--dir", directory, node));
         }
         ParallelTasks.runAll(starts, starts.size(), start -> runProcess(start).requireSuccess());
+        Files.delete(symbolicLink);
 
         long pid = getNodeStatus(chain, node.toString()).required("pid").asLong();
         waitUntilAsserted(() -> assertThat(chain.getClient()
@@ -147,7 +148,7 @@ class ClusterCommandTest {
         String sku = chain.createItem(30_000);
         Path demand = Files.writeString(
                 directory.resolve("d.csv"),
-                "store,sku,units_per_day\n1,%1$s,4000\n2,%1$s,1\n2,unknown,1\n".formatted(sku));
+                "store,sku,units_per_day\n1,%1$s,40000\n2,%1$s,1\n2,unknown,1\n".formatted(sku));
         assertThat(chain.runCommand("import", "demand", demand).requireSuccess())
                 .contains("Imported 2 rows", "Skipped 1 row");
         assertThat(chain.createTill(1).getSlice(sku))

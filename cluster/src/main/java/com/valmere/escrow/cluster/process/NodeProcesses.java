@@ -50,6 +50,13 @@ public final class NodeProcesses {
         });
     }
 
+    /** Lets stopped nodes vote with data directories that were moved or restored. */
+    public void trustNodes(List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            DataDirectories.trustDirectory(directory.getConfigFile(node.id()));
+        }
+    }
+
     /** Starts those of {@code nodes} that do not run, and returns once they serve HTTP, with or without a quorum. */
     public void startNodes(List<NodePlacement> nodes) throws IOException {
         List<ProcessSpec> specs = createSpecs(nodes.stream().sorted(START_ORDER).toList());

@@ -1,0 +1,216 @@
+package com.valmere.escrow.cli.demo;
+
+import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.cluster.audit.Audit;
+import com.valmere.escrow.cluster.audit.AuditReport;
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.local.LocalNetwork;
+import com.valmere.escrow.cluster.local.TemporaryCluster;
+import com.valmere.escrow.cluster.supplier.StandInSupplier;
+import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.runtime.Timeouts;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** A store sells through a cut, on real processes. Every printed figure is read from the running chain. */
+public final class Demo {
+    private static final String SKU = "espresso-machine";
+    private static final int STOCK = 12;
+    private static final int RECLAIMED_SALE_QUANTITY = 2;
+    private static final List<Integer> CUT_STORES = List.of(1);
+
+    /** The default delay is 10 s, which would only make the viewer wait. */
+    private static final long RECLAIM_DELAY_MS = 1_000;
+
+    private final Narrator narrator;
+    private final LocalCluster cluster;
+    private final DeploymentClient client;
+    private final StandInSupplier supplier;
+    private final HubClient hubs;
+    private final Till firstTill;
+    private final Till secondTill;
+
+    private Demo(Narrator narrator, LocalCluster cluster, DeploymentClient client, StandInSupplier supplier) {
+        this.narrator = narrator;
+        this.cluster = cluster;
+        this.client = client;
+        this.supplier = supplier;
+        hubs = client.createHubClient();
+        firstTill = new Till(client.createStoreClient(1), "1");
+        secondTill = new Till(client.createStoreClient(2), "1");
+    }
+
+    public static void runDemo(PrintWriter output) throws IOException {
+        Narrator narrator = new Narrator(output);
+        narrator.beginStep(
+                "Start a chain",
+                "Two stores of three processes each, three hubs, and a proxy on every link\nbetween them.");
+        Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+        Path chargeFile = Files.createTempFile(temporaryDirectory, "escrow-demo-", ".jsonl");
+        chargeFile.toFile().deleteOnExit();
+        try (StandInSupplier supplier = StandInSupplier.start(0, chargeFile, true);
+                TemporaryCluster chain =
+                        new TemporaryCluster(temporaryDirectory, createSettings(supplier), LocalNetwork::ofBasePort);
+                DeploymentClient client = chain.getCluster().openClient()) {
+            new Demo(narrator, chain.getCluster(), client, supplier).runSteps();
+        }
+        output.println("\nThe chain is stopped. To start one that stays: escrow cluster up --dir /tmp/chain");
+    }
+
+    private static ChainSettings createSettings(StandInSupplier supplier) {
+        Timeouts defaults = Timeouts.DEFAULT;
+        Timeouts timeouts = new Timeouts(
+                defaults.reportIntervalMs(),
+                defaults.leaseMs(),
+                defaults.sessionTimeoutMs(),
+                RECLAIM_DELAY_MS,
+                defaults.borrowTimeoutMs());
+        return new ChainSettings(1, 2, timeouts, Receiver.ofDeduplicating(supplier.getUrl()), null);
+    }
+
+    private void runSteps() throws IOException {
+        cluster.startAll();
+        narrator.printResult(client.getDeployment().nodes().size() + " nodes run, and both stores are connected.");
+        allocateStock();
+        sellWhileConnected();
+        sellWhileCutOff();
+        sellReclaimedStock();
+        healAndCompensate();
+        showSupplierCharge();
+        auditChain();
+    }
+
+    private void allocateStock() {
+        narrator.beginStep(
+                "Stock " + STOCK + " espresso machines",
+                "The hubs give each store a slice: the units that it may sell without asking.");
+        hubs.putItem(SKU, Map.of("name", "Espresso machine"));
+        hubs.adjustItem(SKU, Map.of("quantity", STOCK, "reason", "launch", "allocation", "even"), "launch");
+        hubs.waitForPropagation();
+        narrator.printResult(
+                "Store 1 holds " + firstTill.getSlice(SKU) + ", and store 2 holds " + secondTill.getSlice(SKU) + ".");
+    }
+
+    private void sellWhileConnected() {
+        narrator.beginStep(
+                "Sell one at store 1, and send the request twice",
+                "A sale is on two of the store's disks before its answer. A retry is harmless.");
+        Map<String, ?> sale = firstTill.createBody(Map.of("lines", List.of(Till.createLine(SKU, 1))));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            ApiResponse response = firstTill.getApi().sendRequest("POST", "/v1/sales", sale);
+            boolean isReplayed =
+                    response.headers().firstValue("Idempotent-Replayed").isPresent();
+            narrator.printResult(describeResponse(response) + (isReplayed ? ", replayed" : ""));
+        }
+        narrator.waitUntil("the hubs count one sale", () -> hubs.getItem(SKU).sold() == 1);
+        printLedger();
+    }
+
+    private void sellWhileCutOff() throws IOException {
+        narrator.beginStep(
+                "Cut store 1 off",
+                "Its link now drops everything. It keeps selling, but only its slice. Unique\nactions are refused, and irreversible ones are queued.");
+        cluster.getLinks().cutStores(CUT_STORES);
+        narrator.waitUntil("store 1 notices the cut", () -> isInMode(firstTill, "partitioned"));
+        long slice = firstTill.getSlice(SKU);
+        printExpectedResponse("Sell the whole slice of " + slice, firstTill.sellItem(SKU, slice), 201);
+        printExpectedResponse("Sell one more", firstTill.sellItem(SKU, 1), 409);
+        printExpectedResponse(
+                "Issue a gift card", firstTill.postOperation("/v1/gift-cards", Map.of("amount", 5_000)), 409);
+        supplier.setBehavior(_ -> supplier.listCharges().isEmpty()
+                ? StandInSupplier.Behavior.LOSE_REPLY
+                : StandInSupplier.Behavior.ACCEPT);
+        printExpectedResponse(
+                "Charge a supplier",
+                firstTill.postOperation("/v1/supplier-charges", Map.of("supplier", "roastery", "amount", 90_000)),
+                202);
+    }
+
+    private void sellReclaimedStock() {
+        narrator.beginStep(
+                "Sell out store 2, and then sell " + RECLAIMED_SALE_QUANTITY + " more",
+                "The hubs cannot know that store 1 has sold its slice. So that no stock is\nstranded, they grant part of it again, up to the item's oversell limit.");
+        long slice = secondTill.getSlice(SKU);
+        printExpectedResponse("Sell the whole slice of " + slice, secondTill.sellItem(SKU, slice), 201);
+        narrator.waitUntil(
+                "store 1's slice may be reclaimed",
+                () -> hubs.api().getJson("/v1/stores/1").path("is_reclaimable").asBoolean());
+        narrator.waitUntil(
+                "store 2 sells reclaimed stock",
+                () -> secondTill.sellItem(SKU, RECLAIMED_SALE_QUANTITY).isSuccess());
+        narrator.printResult("Sold " + RECLAIMED_SALE_QUANTITY + " reclaimed units. The oversell limit is "
+                + hubs.getItem(SKU).oversellLimit() + ".");
+    }
+
+    private void healAndCompensate() throws IOException {
+        narrator.beginStep(
+                "Heal the link",
+                "Store 1 reports its sales. The chain has sold more than it owned, and that\noverrun gets exactly one compensation.");
+        narrator.requireThat("no charge ran in the cut", supplier.listCharges().isEmpty());
+        cluster.getLinks().healStores(CUT_STORES);
+        narrator.waitUntil(
+                "store 1 recovers",
+                () -> isInMode(firstTill, "connected")
+                        && !hubs.listCompensations().isEmpty());
+        printLedger();
+        List<HubClient.Compensation> compensations = hubs.listCompensations();
+        narrator.requireThat("there is one compensation", compensations.size() == 1);
+        HubClient.Compensation compensation = compensations.getFirst();
+        narrator.printResult("1 compensation: a " + compensation.action() + " of " + compensation.quantity()
+                + " units, for store " + compensation.store() + ".");
+    }
+
+    private void showSupplierCharge() {
+        narrator.beginStep(
+                "The queued supplier charge runs",
+                "The supplier's first reply is lost, so the hub retries with the same key.");
+        narrator.waitUntil(
+                "the charge is done",
+                () -> hubs.streamList("/v1/external-actions", "external_actions")
+                        .anyMatch(action -> action.path("state").asString().equals("done")));
+        narrator.requireThat(
+                "the supplier was charged once", supplier.listCharges().size() == 1);
+        narrator.printResult("The supplier got " + supplier.getRequestCount() + " requests, and recorded 1 charge.");
+    }
+
+    private void auditChain() {
+        narrator.beginStep("Audit", "Each hub recomputes its balances from its archive of the stores' history.");
+        AuditReport report = Audit.auditChain(client, Audit.DEFAULT_TIMEOUT);
+        narrator.requireThat("the audit passes: " + report, report.isPassed());
+        for (HubAudit hub : report.hubs()) {
+            narrator.printResult("Hub " + hub.hub() + ": " + hub.operationCount() + " operations, no difference.");
+        }
+    }
+
+    private void printLedger() {
+        HubClient.Item item = hubs.getItem(SKU);
+        narrator.printResult(
+                "The ledger: " + item.sold() + " sold, " + item.onHand() + " on hand, " + item.debt() + " owed.");
+    }
+
+    private void printExpectedResponse(String request, ApiResponse response, int expectedStatus) {
+        narrator.requireThat(
+                "'" + request + "' gets " + expectedStatus + ", but " + response, response.status() == expectedStatus);
+        narrator.printResult(request + ": " + describeResponse(response));
+    }
+
+    private static String describeResponse(ApiResponse response) {
+        JsonNode body = response.parseJson();
+        String outcome = response.isSuccess() ? "at position " + body.path("position") : response.getProblemCode();
+        return response.status() + " " + outcome + " (" + body.path("mode").asString() + ")";
+    }
+
+    private static boolean isInMode(Till till, String mode) {
+        return till.getApi().getJson("/v1/status").path("mode").asString().equals(mode);
+    }
+}

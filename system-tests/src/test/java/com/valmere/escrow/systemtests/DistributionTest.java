@@ -1,0 +1,40 @@
+package com.valmere.escrow.systemtests;
+
+import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
+import static com.valmere.escrow.systemtests.harness.Distribution.buildCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.systemtests.harness.Distribution;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The distribution archive, unpacked outside the checkout. */
+class DistributionTest {
+    @Test
+    void theDemoShowsAnOverrunAndLeavesNothingBehind(@TempDir Path temporaryDirectory) {
+        ProcessBuilder demo = buildCommand("demo");
+        demo.environment().put("ESCROW_JAVA_OPTIONS", "-Djava.io.tmpdir=" + temporaryDirectory);
+        assertThat(runProcess(demo).requireSuccess())
+                .containsSubsequence(
+                        "replayed",
+                        "409 insufficient_stock (partitioned)",
+                        "409 blocked_while_partitioned",
+                        "14 sold, 0 on hand, 2 owed",
+                        "1 compensation: a backorder of 2 units",
+                        "recorded 1 charge",
+                        "Hub 3: 5 operations, no difference");
+        assertThat(temporaryDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void theLauncherWorksThroughASymbolicLink(@TempDir Path directory) throws IOException {
+        Path link = Files.createSymbolicLink(
+                directory.resolve("escrow"), Distribution.getHome().resolve("bin", "escrow"));
+        assertThat(runProcess(new ProcessBuilder(link.toString(), "--version")).requireSuccess())
+                .isEqualTo(Distribution.NAME.replaceFirst("-", " ") + "\n");
+        Files.delete(link);
+    }
+}
