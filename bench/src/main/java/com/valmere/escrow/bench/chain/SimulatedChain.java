@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.chain;
 
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.archive.HubAudit;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.replication.RaftReplicaFactory;
@@ -8,6 +9,7 @@ import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.SimulatedCluster;
 import com.valmere.escrow.simulation.SingleReplica;
 import com.valmere.escrow.simulator.Simulator;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A chain on virtual time, run by the calling thread. The hubs are complete, with Raft; each store is one production
@@ -81,6 +84,23 @@ public final class SimulatedChain implements Chain, ChainClient {
     @Override
     public void setCut(List<Integer> stores, boolean isCut) {
         stores.forEach(store -> cutStores.set(store, isCut));
+    }
+
+    /** Audits the hubs; the stores' slices are not compared. */
+    @Override
+    public List<String> runAudit() {
+        HubApi hub = new HubApi(this, 1);
+        Call call = Call.ofJson("PUT", "/v1/audits/" + getTimeNs(), Map.of());
+        JsonNode state;
+        do {
+            state = hub.execute(call);
+        } while (state.required("is_running").booleanValue());
+        return state.required("hubs")
+                .valueStream()
+                .map(audit -> Json.MAPPER.treeToValue(audit, HubAudit.class).withoutSlices())
+                .filter(audit -> audit.differenceCount() > 0 || audit.error() != null)
+                .map(HubAudit::toString)
+                .toList();
     }
 
     @Override

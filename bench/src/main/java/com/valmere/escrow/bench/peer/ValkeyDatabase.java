@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Protocol;
@@ -169,6 +170,12 @@ final class ValkeyDatabase implements Database {
     }
 
     private Jedis connect(int node) {
-        return new Jedis("127.0.0.1", processes.getPort(node), TIMEOUT_MS);
+        return new Jedis(
+                "127.0.0.1",
+                processes.getPort(node),
+                DefaultJedisClientConfig.builder()
+                        .timeoutMillis(TIMEOUT_MS)
+                        .serverDefaultProtocol()
+                        .build());
     }
 }

@@ -23,7 +23,7 @@ final class FlapCommand extends ScenarioCommand {
 
     @Override
     Figures runScenario() throws IOException {
-        try (Chain chain = selection.openChain()) {
+        try (Chain chain = selection.openChain(traffic.getSeed())) {
             return new FlapScenario(traffic.createSettings(chain), time.warmup, time.duration)
                     .run(chain, this::printProgress);
         }

@@ -55,7 +55,7 @@ final class FlashSaleCommand extends ScenarioCommand {
 
     @Override
     Figures runScenario() throws IOException {
-        try (Chain chain = selection.openChain()) {
+        try (Chain chain = selection.openChain(seedOption.seed)) {
             return new FlashSaleScenario(seedOption.seed, unitCount, duration, timeBeforeCut, rounds)
                     .run(chain, this::printProgress);
         }

@@ -47,7 +47,7 @@ final class LongCutCommand extends ScenarioCommand {
 
     @Override
     Figures runScenario() throws IOException {
-        try (Chain chain = selection.openChain()) {
+        try (Chain chain = selection.openChain(traffic.getSeed())) {
             int storeCount = chain.getStoreCount();
             TrafficSettings settings = traffic.createSettings(storeCount, storeCount * storeSalesPerSecond);
             return new LongCutScenario(settings, Duration.ofHours(hourCount), allocationTime)

@@ -22,6 +22,10 @@ final class PeakTrafficOptions {
     @Mixin
     private TrafficOptions traffic;
 
+    long getSeed() {
+        return traffic.getSeed();
+    }
+
     TrafficSettings createSettings(Chain chain) {
         int storeCount = chain.getStoreCount();
         return traffic.createSettings(

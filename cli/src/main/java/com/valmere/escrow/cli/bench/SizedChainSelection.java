@@ -1,6 +1,7 @@
 package com.valmere.escrow.cli.bench;
 
 import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.SimulatedChain;
 import com.valmere.escrow.cli.Converters;
 import com.valmere.escrow.cluster.CommandException;
 import java.io.IOException;
@@ -17,11 +18,21 @@ final class SizedChainSelection {
             description = "The stores of the temporary chain; a sixth of them are cut. Default: ${DEFAULT-VALUE}.")
     private int storeCount;
 
+    @Option(
+            names = "--simulated",
+            description = "Run the chain in this process, on virtual time, not on real processes.")
+    private boolean isSimulated;
+
     @Mixin
     private ChainSelection selection;
 
-    Chain openChain() throws IOException {
-        Chain chain = selection.openChain(storeCount);
+    Chain openChain(long seed) throws IOException {
+        if (isSimulated && selection.directory != null) {
+            throw new CommandException("--simulated and --dir exclude each other");
+        }
+        Chain chain = isSimulated
+                ? new SimulatedChain(seed, storeCount, selection.shardCount)
+                : selection.openChain(storeCount);
         if (chain.getStoreCount() < 2) {
             chain.close();
             throw new CommandException("this scenario needs a chain of at least 2 stores");

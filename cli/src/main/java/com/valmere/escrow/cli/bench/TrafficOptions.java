@@ -34,6 +34,10 @@ final class TrafficOptions {
     @Mixin
     private SeedOption seedOption;
 
+    long getSeed() {
+        return seedOption.seed;
+    }
+
     TrafficSettings createSettings(int storeCount, double salesPerSecond) {
         return new TrafficSettings(
                 seedOption.seed,
