@@ -1,0 +1,182 @@
+package com.valmere.escrow.store;
+
+import static com.valmere.escrow.store.StoreFixture.createBasket;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Decision;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.KeyList;
+import com.valmere.escrow.protocol.wire.Retirement;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.store.StoreFixture.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The operations that need the hub: signups, gift-card issues and supplier charges, and what the hub forbids. */
+class HubDecisionTest {
+    private static final Map<String, Object> CHARGE =
+            Map.of("supplier", "dairy", "amount", 500, "reference", "invoice 9");
+
+    private final StoreFixture store = new StoreFixture();
+
+    @Test
+    void aPartitionedStoreRefusesWhatTheRuleTableBlocks() {
+        store.addItem("milk", 0);
+        store.partitionStore();
+
+        assertThat(List.of(
+                        store.postOperation("/v1/accounts", Map.of("account", "42")),
+                        store.postOperation("/v1/gift-cards", Map.of("amount", 10)),
+                        store.postOperation(
+                                "/v1/deliveries",
+                                Map.of("lines", createBasket("milk", 1).get("lines"), "reason", "found"))))
+                .extracting(Answer::getSummary)
+                .containsOnly("blocked_while_partitioned");
+        assertThat(store.get("/v1/rules").body().path("rules").findValuesAsString("rule"))
+                .contains("allow", "bounded", "block", "queue");
+    }
+
+    @Test
+    void aGiftCardCodeStaysInTheStoreAndIsReplayed() {
+        List<String> sentToHubs = new ArrayList<>();
+        store.simulator
+                .getNetwork()
+                .addFilter((_, recipient, _, payload) ->
+                        recipient.role() == NodeId.Role.STORE || sentToHubs.add(payload.toStringUtf8()));
+        Map<String, Object> issue = store.createBody(Map.of("amount", 2_500));
+        CompletableFuture<HttpResponse> pending = store.sendPost(store.getLeader(), "/v1/gift-cards", issue);
+        Intent intent = waitForIntent();
+        decideIntent(intent, Decision.Result.RESULT_ACCEPTED);
+
+        Answer receipt = store.await(pending);
+        String code = receipt.body().required("code").asString();
+
+        assertThat(code).hasSize(20);
+        assertThat(intent.getKey()).isEqualTo(Keys.ofGiftCard(code));
+        assertThat(intent.getAmount()).isEqualTo(2_500);
+        assertThat(store.post("/v1/gift-cards", issue).body()).isEqualTo(receipt.body());
+        assertThat(sentToHubs).isNotEmpty().noneMatch(message -> message.contains(code));
+    }
+
+    @Test
+    void aLostDecisionIsUnknownThroughACutAndAFailover() {
+        Map<String, Object> signup = store.createBody(Map.of("account", "42"));
+        CompletableFuture<HttpResponse> pending = store.sendPost(store.getLeader(), "/v1/accounts", signup);
+        Intent intent = waitForIntent();
+        store.partitionStore();
+        assertThat(store.await(pending).getSummary()).isEqualTo("outcome_unknown");
+        store.getHost(store.getLeader()).crash();
+
+        assertThat(store.post("/v1/accounts", signup).getSummary()).isEqualTo("outcome_unknown");
+        assertThat(store.get("/v1/operations/7/1").getSummary()).isEqualTo("outcome_unknown");
+        assertThat(store.get("/v1/tills/7").body().path("last_sequence").asLong())
+                .isEqualTo(1);
+        assertThat(store.post("/v1/accounts", Map.of("till", "7", "sequence", 1, "account", "43"))
+                        .status())
+                .isEqualTo(422);
+
+        store.reconnectStore();
+        decideIntent(intent, Decision.Result.RESULT_ACCEPTED);
+        assertThat(store.post("/v1/accounts", signup).status()).isEqualTo(201);
+        assertThat(store.hubs.getShardOfKey(intent.getKey()).intents).hasSize(1);
+    }
+
+    @Test
+    void aSignupThatTheShardRejectsIsRefused() {
+        CompletableFuture<HttpResponse> pending =
+                store.sendPost(store.getLeader(), "/v1/accounts", store.createBody(Map.of("account", "42")));
+
+        decideIntent(waitForIntent(), Decision.Result.RESULT_ALREADY_EXISTS);
+
+        assertThat(store.await(pending).getSummary()).isEqualTo("already_exists");
+    }
+
+    @Test
+    void aQueuedChargeRunsOnceAndOnlyAfterClaimsCloseAndTheLogIsArchived() {
+        List<SupplierCharge> charges = store.hubs.shards.getFirst().charges;
+        store.partitionStore();
+        assertThat(store.postOperation("/v1/supplier-charges", CHARGE).status()).isEqualTo(202);
+        store.hubs.shards.getLast().hasOpenClaim = true;
+        store.simulator.getNetwork().healAll();
+        store.waitForMode("recovery");
+        store.simulator.runFor(5_000);
+        assertThat(store.postOperation("/v1/supplier-charges", CHARGE).getMode())
+                .isEqualTo("recovery");
+        store.simulator.runFor(1_000);
+        assertThat(charges).isEmpty();
+
+        store.hubs.isArchiving = false;
+        store.partitionStore();
+        store.postOperation("/v1/supplier-charges", CHARGE);
+        store.hubs.shards.getLast().hasOpenClaim = false;
+        store.simulator.getNetwork().healAll();
+        store.simulator.runFor(5_000);
+        assertThat(charges).isEmpty();
+
+        store.getHost(store.getLeader()).crash();
+        store.hubs.isArchiving = true;
+        store.waitForMode("connected");
+        store.simulator.runFor(2_000);
+        assertThat(charges).extracting(SupplierCharge::getSequence).containsExactly(1L, 2L, 3L);
+        assertThat(charges.getFirst().getReference()).isEqualTo("invoice 9");
+    }
+
+    @Test
+    void aBlockedItemCannotBeSoldButCanBeReturnedAndWrittenOff() {
+        long milk = store.addItem("milk", 5);
+        store.hubs.pushDirectives(
+                store.hubs.getShardOfKey(milk),
+                Directive.newBuilder().setBlockedItems(KeyList.newBuilder().addKeys(milk)));
+        store.waitForDirectives();
+
+        assertThat(store.sellItem("milk", 1).getSummary()).isEqualTo("item_blocked");
+        assertThat(store.postOperation("/v1/returns", createBasket("milk", 1)).status())
+                .isEqualTo(201);
+        assertThat(store.postOperation("/v1/write-offs", createBasket("milk", 5))
+                        .status())
+                .isEqualTo(201);
+        assertThat(store.getMergedTotals(milk).unsold).isEqualTo(5);
+    }
+
+    @Test
+    void aRetiredStoreReleasesEverythingAndOnlyReplays() {
+        long milk = store.addItem("milk", 5);
+        long account = store.addAccount("42", 30, 30);
+        Map<String, Object> sale = store.createBody(createBasket("milk", 1));
+        store.post("/v1/sales", sale);
+
+        store.hubs.shards.forEach(shard -> store.hubs.pushDirectives(
+                shard, Directive.newBuilder().setRetirement(Retirement.getDefaultInstance())));
+        store.waitForDirectives();
+
+        assertThat(store.getMergedTotals(milk).released).isEqualTo(4);
+        assertThat(store.getMergedTotals(account).released).isEqualTo(30);
+        assertThat(store.postOperation("/v1/deliveries", createBasket("milk", 1))
+                        .getSummary())
+                .isEqualTo("store_retired");
+        assertThat(store.post("/v1/sales", sale).status()).isEqualTo(201);
+    }
+
+    private Intent waitForIntent() {
+        store.simulator.runUntil(() -> store.hubs.shards.stream().anyMatch(shard -> !shard.intents.isEmpty()));
+        return store.hubs.shards.stream()
+                .flatMap(shard -> shard.intents.stream())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void decideIntent(Intent intent, Decision.Result result) {
+        Decision.Builder decision =
+                Decision.newBuilder().setIntentPosition(intent.getPosition()).setResult(result);
+        store.hubs.pushDirectives(
+                store.hubs.getShardOfKey(intent.getKey()),
+                Directive.newBuilder().setDecision(decision));
+    }
+}

@@ -1,0 +1,217 @@
+package com.valmere.escrow.store;
+
+import static com.valmere.escrow.store.StoreFixture.createBasket;
+import static com.valmere.escrow.store.StoreFixture.createLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.simulator.LinkConditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leases, epochs, gateways and reports. */
+class HubLinkTest {
+    private final StoreFixture store = new StoreFixture();
+    private final long milk = store.addItem("milk", 1_000);
+    private final ScriptedShard shard = store.hubs.getShardOfKey(milk);
+
+    @Test
+    void aPartitionedStoreSellsItsSliceAndItsDeliveriesAndNoMore() {
+        store.partitionStore();
+        store.postOperation("/v1/deliveries", createBasket("milk", 5));
+
+        assertThat(store.sellItem("milk", 1_005).getMode()).isEqualTo("partitioned");
+        assertThat(store.sellItem("milk", 1).getSummary()).isEqualTo("insufficient_stock");
+
+        store.reconnectStore();
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(1_005);
+        assertThat(store.getMergedTotals(milk).retained).isEqualTo(5);
+        assertThat(shard.epoch).isEqualTo(2);
+    }
+
+    @Test
+    void anElectionIsNotAModeChange() {
+        for (int round = 0; round < 5; round++) {
+            NodeId leader = store.getLeader();
+            store.getHost(leader).crash();
+            assertThat(store.sellItem("milk", 1).getMode()).isEqualTo("connected");
+            store.startNode(leader);
+            store.simulator.runFor(2_000);
+        }
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(5);
+        assertThat(shard.epoch).isEqualTo(1);
+    }
+
+    @Test
+    void anElectionDoesNotExtendTheLease() {
+        store.cutLink();
+        store.simulator.runFor(2_000);
+        store.getHost(store.getLeader()).crash();
+        store.simulator.runFor(1_010);
+
+        assertThat(store.sellItem("milk", 1).getMode()).isEqualTo("partitioned");
+    }
+
+    @Test
+    void aStoreThatCannotHearTheHubIsPartitionedAndBeginsNoEpoch() {
+        store.simulator.getNetwork().cutOneWay((from, _) -> from.role() == NodeId.Role.HUB);
+        store.waitForMode("partitioned");
+        store.simulator.runFor(10_000);
+
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("partitioned");
+        assertThat(shard.epoch).isEqualTo(1);
+    }
+
+    @Test
+    void aSessionThatTheShardExpiredGetsANewEpoch() {
+        shard.mode = SessionMode.SESSION_MODE_PARTITIONED;
+
+        store.simulator.runUntil(() -> shard.epoch == 2);
+
+        store.waitForMode("connected");
+    }
+
+    @Test
+    void aGrantThatArrivesAfterTheFenceIsNotApplied() {
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(16_000));
+        store.hubs.pushGrant(milk, 50);
+        store.simulator.runFor(1);
+        store.waitForMode("partitioned");
+        store.setHubLink(LinkConditions.LOCAL);
+
+        store.simulator.runUntil(() -> shard.epoch == 2);
+        store.simulator.runFor(20_000);
+
+        assertThat(store.getSlice("milk")).isEqualTo(1_000);
+    }
+
+    @Test
+    void aSilentHubIsReplacedWithinTheLeaseAndUsedAgainWhenItReturns() {
+        var cut = store.simulator.getNetwork().isolate(NodeId.ofHub(1, 1)::equals);
+        store.sellItem("milk", 1);
+        store.simulator.runFor(5_000);
+        assertThat(store.hubs.getCurrentHub()).isNotEqualTo(1);
+
+        cut.heal();
+        store.simulator.runUntil(() -> store.hubs.getCurrentHub() == 1);
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(1);
+        assertThat(shard.epoch).isEqualTo(1);
+    }
+
+    @Test
+    void aSlowLinkStaysConnected() {
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(600));
+        for (int i = 0; i < 100; i++) {
+            assertThat(store.sellItem("milk", 1).getMode()).isEqualTo("connected");
+            store.simulator.runFor(100);
+        }
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(100);
+        assertThat(shard.epoch).isEqualTo(1);
+    }
+
+    @Test
+    void anInterruptedBacklogResumesWithoutANewSale() {
+        store.partitionStore();
+        for (int member = 0; member < 200; member++) {
+            earnPoints(store, Integer.toString(member));
+        }
+        shard.acceptedReports.clear();
+        store.simulator.getNetwork().healAll();
+        store.simulator.runUntil(() ->
+                shard.acceptedReports.stream().filter(HubLinkTest::isStagedPart).count() >= 3);
+        store.cutLink();
+        store.simulator.runFor(5_000);
+        assertThat(shard.getTotals(milk).spent)
+                .as("a staged part is not merged")
+                .isZero();
+
+        store.reconnectStore();
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(200);
+        assertThat(store.getMergedTotals(Keys.ofAccount("199")).credited).isEqualTo(3);
+        assertThat(shard.acceptedReports)
+                .allMatch(report -> report.getSums().getKeyDeltasCount()
+                        <= StoreSettings.SMALL.reports().maxKeyCount() + 1);
+    }
+
+    @Test
+    void anItemCreatedDuringACutIsNotRefusedDuringRecovery() {
+        store.partitionStore();
+        store.hubs.shards.forEach(scripted -> scripted.hasOpenClaim = true);
+        store.simulator.getNetwork().healAll();
+        store.simulator.runUntil(() -> store.hubs.shards.stream().allMatch(scripted -> scripted.epoch == 2));
+        CompletableFuture<HttpResponse> sale = store.sendSale("tea", 1);
+        store.simulator.runFor(200);
+
+        store.addItem("tea", 1);
+
+        assertThat(store.await(sale).status()).isEqualTo(201);
+    }
+
+    @Test
+    void aBalanceIsNullInACutEvenBeforeTheLeaseLapses() {
+        store.addAccount("42", 100, 30);
+        assertThat(store.get("/v1/accounts/43").status()).isEqualTo(404);
+        store.cutLink();
+
+        assertThat(store.get("/v1/accounts/42").body())
+                .hasToString("{\"account\":\"42\",\"balance\":null,\"slice\":30,\"mode\":\"partitioned\"}");
+    }
+
+    /** Old and new leaders report over a link that loses, repeats and reorders messages, and flaps. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void everyAcknowledgedSaleIsMergedOnce(long seed) {
+        StoreFixture faulty = new StoreFixture(seed, StoreSettings.SMALL);
+        long key = faulty.addItem("milk", 1_000);
+        faulty.setHubLink(LinkConditions.LOCAL.withRoundTripMs(40).withFaults(0.1, 700));
+        RandomGenerator random = faulty.simulator.createRandom();
+        List<Runnable> faults = new ArrayList<>(List.of(faulty::cutLink, faulty.simulator.getNetwork()::healAll));
+        faults.add(() -> {
+            NodeId leader = faulty.getLeader();
+            faulty.getHost(leader).pause();
+            faulty.simulator.runFor(1_500);
+            faulty.getHost(leader).resume();
+        });
+        faults.add(() -> {
+            NodeId leader = faulty.getLeader();
+            faulty.getHost(leader).losePower();
+            faulty.startNode(leader);
+        });
+        for (int sale = 0; sale < 300; sale++) {
+            earnPoints(faulty, Integer.toString(random.nextInt(50)));
+            faulty.simulator.runFor(random.nextInt(200));
+            if (sale % 15 == 0) {
+                faults.get(random.nextInt(faults.size())).run();
+            }
+        }
+
+        faulty.reconnectStore();
+
+        assertThat(faulty.getMergedTotals(key).spent).isEqualTo(300);
+        assertThat(faulty.getSlice("milk")).isEqualTo(700);
+    }
+
+    private static boolean isStagedPart(Report report) {
+        return report.getIsPartial() && report.getEndPosition() > report.getStartPosition();
+    }
+
+    private static void earnPoints(StoreFixture fixture, String account) {
+        Map<String, Object> sale =
+                Map.of("lines", List.of(createLine("milk", 1)), "account", account, "earn_points", 3);
+        assertThat(fixture.postOperation("/v1/sales", sale).status()).isEqualTo(201);
+    }
+}

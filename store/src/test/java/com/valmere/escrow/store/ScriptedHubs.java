@@ -1,0 +1,101 @@
+package com.valmere.escrow.store;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.ArchiveRequest;
+import com.valmere.escrow.protocol.wire.ArchiveResponse;
+import com.valmere.escrow.protocol.wire.BalanceRequest;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.simulator.Simulator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The three gateways of one store, in front of two {@link ScriptedShard}s. */
+final class ScriptedHubs {
+    final List<ScriptedShard> shards = List.of(new ScriptedShard(1), new ScriptedShard(2));
+    /** The balance of each account or gift card that exists, before the store's operations. */
+    final Map<Long, Long> openingBalances = new HashMap<>();
+
+    boolean isArchiving = true;
+
+    private NodeContext lastGateway;
+    private NodeId lastReporter;
+    private long archivedPosition;
+
+    ScriptedHubs(Simulator simulator) {
+        for (int hub = 1; hub <= NodeId.REPLICA_COUNT; hub++) {
+            NodeContext context = simulator.getHost(NodeId.ofHub(hub, 1)).start();
+            context.network()
+                    .subscribe(
+                            Channel.SESSION,
+                            (sender, payload) -> handleReports(context, sender, StoreMessage.parseFrom(payload)));
+            new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser())
+                    .serve((_, request) -> {
+                        archivedPosition = isArchiving ? request.getAnnounceStore() : archivedPosition;
+                        return CompletableFuture.completedFuture(ArchiveResponse.newBuilder()
+                                .setArchivedPosition(archivedPosition)
+                                .build());
+                    });
+            new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
+                    .serve((_, request) -> CompletableFuture.completedFuture(readBalance(request.getKey())));
+        }
+    }
+
+    static KeyQuantities createQuantity(long key, long quantity) {
+        return KeyQuantities.newBuilder().addKeys(key).addQuantities(quantity).build();
+    }
+
+    ScriptedShard getShardOfKey(long key) {
+        return shards.get(Keys.getShard(key, shards.size()) - 1);
+    }
+
+    /** Returns the hub through which the last complete report came. */
+    int getCurrentHub() {
+        return lastGateway.id().replica();
+    }
+
+    void pushDirectives(ScriptedShard shard, Directive.Builder... directives) {
+        List.of(directives).forEach(shard::addDirective);
+        HubMessage message =
+                HubMessage.newBuilder().addReplies(shard.createReply()).build();
+        lastGateway.network().send(lastReporter, Channel.SESSION, message.toByteString());
+    }
+
+    void pushGrant(long key, long quantity) {
+        pushDirectives(getShardOfKey(key), Directive.newBuilder().setGrant(createQuantity(key, quantity)));
+    }
+
+    void pushDenial(long key, long obtainable) {
+        pushDirectives(getShardOfKey(key), Directive.newBuilder().setDenial(createQuantity(key, obtainable)));
+    }
+
+    private void handleReports(NodeContext gateway, NodeId sender, StoreMessage message) {
+        for (Report report : message.getReportsList()) {
+            if (!report.getIsPartial()) {
+                lastGateway = gateway;
+                lastReporter = sender;
+            }
+            HubMessage.Builder reply = HubMessage.newBuilder()
+                    .addReplies(shards.get(report.getShard() - 1).handleReport(report));
+            gateway.network().send(sender, Channel.SESSION, reply.build().toByteString());
+        }
+    }
+
+    private BalanceResponse readBalance(long key) {
+        var totals = getShardOfKey(key).getTotals(key);
+        return BalanceResponse.newBuilder()
+                .setExists(openingBalances.containsKey(key))
+                .setBalance(openingBalances.getOrDefault(key, 0L) + totals.credited - totals.spent - totals.overdraft)
+                .build();
+    }
+}
