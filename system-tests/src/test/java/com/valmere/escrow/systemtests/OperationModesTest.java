@@ -62,7 +62,8 @@ class OperationModesTest {
         assertSliceBoundsDebits();
         assertAllowanceBoundsRedemptions(roamingAccount);
         assertThat(lookUpGiftCard(cardCode).path("balance").isNull()).isTrue();
-        assertThat(listCharges()).as("the charge of the cut is queued").hasSize(1);
+        waitUntilAsserted(() ->
+                assertThat(listCharges()).as("the charge of the cut is queued").hasSize(1));
 
         Map<String, Request> recoveryRequests = createRequests();
         chain.getLinks().setShape(List.of(LinkEnd.ofStore(STORE)), SLOW_LINK);
@@ -101,21 +102,46 @@ class OperationModesTest {
         String cardCode = issueGiftCard(50);
         Till otherTill = chain.createTill(2);
 
-        assertThat(otherTill.postOperation("/v1/sales", createPayment(POINTS + 1, cardCode, 50)).getProblemCode())
+        assertThat(otherTill
+                        .postOperation("/v1/sales", createPayment(POINTS + 1, cardCode, 50))
+                        .getProblemCode())
                 .isEqualTo("insufficient_points");
-        assertThat(otherTill.postOperation("/v1/sales", createPayment(POINTS, cardCode, 51)).getProblemCode())
+        assertThat(otherTill
+                        .postOperation("/v1/sales", createPayment(POINTS, cardCode, 51))
+                        .getProblemCode())
                 .isEqualTo("insufficient_funds");
         Map<String, Object> payment = otherTill.createBody(createPayment(POINTS, cardCode, 50));
         otherTill.getApi().sendRequest("POST", "/v1/sales", payment).requireSuccess();
-        assertThat(otherTill.getApi().getJson("/v1/accounts/" + account).path("balance").asLong()).isZero();
+        assertThat(otherTill
+                        .getApi()
+                        .getJson("/v1/accounts/" + account)
+                        .path("balance")
+                        .asLong())
+                .isZero();
 
-        otherTill.postOperation("/v1/voids", Map.of("original", Map.of("till", payment.get("till"), "sequence", payment.get("sequence"))))
+        otherTill
+                .postOperation(
+                        "/v1/voids",
+                        Map.of("original", Map.of("till", payment.get("till"), "sequence", payment.get("sequence"))))
                 .requireSuccess();
-        assertThat(otherTill.getApi().getJson("/v1/accounts/" + account).path("balance").asLong()).isEqualTo(POINTS);
+        assertThat(otherTill
+                        .getApi()
+                        .getJson("/v1/accounts/" + account)
+                        .path("balance")
+                        .asLong())
+                .isEqualTo(POINTS);
     }
 
     private Map<String, ?> createPayment(long points, String cardCode, long amount) {
-        return Map.of("lines", createLines(1), "account", account, "redeem_points", points, "gift_card", Map.of("code", cardCode, "amount", amount));
+        return Map.of(
+                "lines",
+                createLines(1),
+                "account",
+                account,
+                "redeem_points",
+                points,
+                "gift_card",
+                Map.of("code", cardCode, "amount", amount));
     }
 
     /** Records the two sales that the round's void and return name, and returns one request of every kind. */
@@ -125,8 +151,23 @@ class OperationModesTest {
         Map<String, ?> original = Map.of("store", STORE, "till", till.getName(), "sequence", returnedSequence);
         Map<String, Request> requests = new LinkedHashMap<>();
         requests.put("sale", new Request("/v1/sales", createSale(5, 20, 5)));
-        requests.put("void", new Request("/v1/voids", Map.of("original", Map.of("till", till.getName(), "sequence", voidedSequence))));
-        requests.put("return", new Request("/v1/returns", Map.of("lines", createLines(1), "account", account, "reverse_points", 4, "original", original)));
+        requests.put(
+                "void",
+                new Request(
+                        "/v1/voids", Map.of("original", Map.of("till", till.getName(), "sequence", voidedSequence))));
+        requests.put(
+                "return",
+                new Request(
+                        "/v1/returns",
+                        Map.of(
+                                "lines",
+                                createLines(1),
+                                "account",
+                                account,
+                                "reverse_points",
+                                4,
+                                "original",
+                                original)));
         requests.put("delivery", new Request("/v1/deliveries", Map.of("lines", createLines(7))));
         requests.put("found", new Request("/v1/deliveries", Map.of("lines", createLines(6), "reason", "found")));
         requests.put("write_off", new Request("/v1/write-offs", Map.of("lines", createLines(4))));
@@ -141,11 +182,15 @@ class OperationModesTest {
         requests.forEach((name, request) -> responses.put(name, postAsync(till, request)));
         responses.forEach((name, pending) -> {
             ApiResponse response = pending.join();
-            assertThat(response.parseJson().path("mode").asString()).as("%s: %s", name, response).isEqualTo(mode);
+            assertThat(response.parseJson().path("mode").asString())
+                    .as("%s: %s", name, response)
+                    .isEqualTo(mode);
             if (mode.equals("partitioned") && BLOCKED_IN_CUT.contains(name)) {
                 assertThat(response.getProblemCode()).as(name).isEqualTo("blocked_while_partitioned");
             } else {
-                assertThat(response.status()).as("%s: %s", name, response).isEqualTo(name.equals("supplier_charge") ? 202 : 201);
+                assertThat(response.status())
+                        .as("%s: %s", name, response)
+                        .isEqualTo(name.equals("supplier_charge") ? 202 : 201);
                 receipts.add(response.parseJson());
             }
         });
@@ -154,7 +199,8 @@ class OperationModesTest {
     private void assertSliceBoundsDebits() {
         Map<String, ?> excess = Map.of("lines", createLines(till.getSlice(sku) + 1));
         assertThat(till.postOperation("/v1/sales", excess).getProblemCode()).isEqualTo("insufficient_stock");
-        assertThat(till.postOperation("/v1/write-offs", excess).getProblemCode()).isEqualTo("insufficient_stock");
+        assertThat(till.postOperation("/v1/write-offs", excess).getProblemCode())
+                .isEqualTo("insufficient_stock");
     }
 
     private void assertAllowanceBoundsRedemptions(String roamingAccount) {
@@ -163,14 +209,20 @@ class OperationModesTest {
         assertThat(allowance).isBetween(100L, POINTS);
         receipts.add(redeemPoints(roamingAccount, 100).requireSuccess());
         assertThat(till.getApi().getJson(path).path("slice").asLong()).isEqualTo(allowance - 100);
-        assertThat(redeemPoints(roamingAccount, allowance - 99).getProblemCode()).isEqualTo("insufficient_points");
+        assertThat(redeemPoints(roamingAccount, allowance - 99).getProblemCode())
+                .isEqualTo("insufficient_points");
     }
 
     private void assertHistoryHasReceipts(String cardCode) {
         for (int hub : TestChain.HUBS) {
-            List<JsonNode> history = chain.getHub(hub).streamOperations(STORE).filter(this::isOfTill).toList();
+            List<JsonNode> history = chain.getHub(hub)
+                    .streamOperations(STORE)
+                    .filter(this::isOfTill)
+                    .toList();
             assertThat(history.stream().map(OperationModesTest::summarizeReceipt))
-                    .containsExactlyInAnyOrderElementsOf(receipts.stream().map(OperationModesTest::summarizeReceipt).toList());
+                    .containsExactlyInAnyOrderElementsOf(receipts.stream()
+                            .map(OperationModesTest::summarizeReceipt)
+                            .toList());
             assertThat(history.toString()).doesNotContain(cardCode);
         }
     }
@@ -180,7 +232,10 @@ class OperationModesTest {
     }
 
     private List<JsonNode> listCharges() {
-        return chain.getHubs().streamList("/v1/external-actions", "external_actions").filter(this::isOfTill).toList();
+        return chain.getSupplier().listCharges().stream()
+                .map(charge -> charge.body())
+                .filter(this::isOfTill)
+                .toList();
     }
 
     private boolean isOfTill(JsonNode record) {
@@ -188,25 +243,38 @@ class OperationModesTest {
     }
 
     private long sellWithPoints(long quantity, long earnPoints, long redeemPoints) {
-        receipts.add(till.postOperation("/v1/sales", createSale(quantity, earnPoints, redeemPoints)).requireSuccess());
+        receipts.add(till.postOperation("/v1/sales", createSale(quantity, earnPoints, redeemPoints))
+                .requireSuccess());
         return receipts.getLast().required("sequence").asLong();
     }
 
     private ApiResponse redeemPoints(String redeemingAccount, long points) {
-        return till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", redeemingAccount, "redeem_points", points));
+        return till.postOperation(
+                "/v1/sales", Map.of("lines", List.of(), "account", redeemingAccount, "redeem_points", points));
     }
 
     private String issueGiftCard(long amount) {
-        receipts.add(till.postOperation("/v1/gift-cards", Map.of("amount", amount)).requireSuccess());
+        receipts.add(
+                till.postOperation("/v1/gift-cards", Map.of("amount", amount)).requireSuccess());
         return receipts.getLast().required("code").asString();
     }
 
     private JsonNode lookUpGiftCard(String code) {
-        return till.getApi().sendRequest("POST", "/v1/gift-cards/lookup", Map.of("code", code)).requireSuccess();
+        return till.getApi()
+                .sendRequest("POST", "/v1/gift-cards/lookup", Map.of("code", code))
+                .requireSuccess();
     }
 
     private Map<String, ?> createSale(long quantity, long earnPoints, long redeemPoints) {
-        return Map.of("lines", createLines(quantity), "account", account, "earn_points", earnPoints, "redeem_points", redeemPoints);
+        return Map.of(
+                "lines",
+                createLines(quantity),
+                "account",
+                account,
+                "earn_points",
+                earnPoints,
+                "redeem_points",
+                redeemPoints);
     }
 
     private List<Map<String, Object>> createLines(long quantity) {
@@ -214,6 +282,7 @@ class OperationModesTest {
     }
 
     private static CompletableFuture<ApiResponse> postAsync(Till sender, Request request) {
-        return CompletableFuture.supplyAsync(() -> sender.postOperation(request.path(), request.fields()), Thread.ofVirtual()::start);
+        return CompletableFuture.supplyAsync(
+                () -> sender.postOperation(request.path(), request.fields()), Thread.ofVirtual()::start);
     }
 }

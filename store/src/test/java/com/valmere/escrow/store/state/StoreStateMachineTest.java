@@ -1,0 +1,139 @@
+package com.valmere.escrow.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.Progress;
+import com.valmere.escrow.store.wire.Refusal;
+import com.valmere.escrow.store.wire.StoreCommand;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StoreStateMachineTest {
+    private static final long ACCOUNT = Keys.ofAccount("42");
+    private static final long ALLOWANCE = 500;
+
+    private final MachineFixture store = new MachineFixture();
+
+    @BeforeEach
+    void beginEpoch() {
+        store.changeMode(Mode.RECOVERY);
+        store.applyDirective(
+                Directive.newBuilder().setCatalogPage(CatalogPage.newBuilder().addSkus("milk")));
+    }
+
+    @Test
+    void aDirectiveAppliesOnceInOrderAndInItsOwnEpoch() {
+        store.applyDirective(1, createGrant(0, 1).setNumber(3));
+        store.applyDirective(1, createGrant(0, 10).setNumber(2));
+        store.applyDirective(1, createGrant(0, 10).setNumber(2));
+        store.changeMode(Mode.PARTITIONED);
+        store.applyDirective(1, createGrant(0, 100).setNumber(3));
+        store.changeMode(Mode.RECOVERY);
+        store.applyDirective(1, createGrant(0, 1_000).setNumber(3));
+        store.applyDirective(2, createGrant(0, 10_000).setNumber(3));
+
+        assertThat(store.getState().getSlices().getSlice(0)).isEqualTo(10_010);
+    }
+
+    @Test
+    void aPartitionedSessionCannotSkipRecovery() {
+        store.changeMode(Mode.PARTITIONED);
+        store.changeMode(Mode.CONNECTED);
+
+        assertThat(store.getState().getMode()).isEqualTo(Mode.PARTITIONED);
+    }
+
+    @Test
+    void theAllowanceCountsOnlyInACutAndWhatExceedsTheSliceIsOverdraft() {
+        store.applyDirective(createGrant(ACCOUNT, 120));
+        assertThat(redeemPoints(200, 1)).isInstanceOf(Result.NeedsBorrow.class);
+        store.changeMode(Mode.PARTITIONED);
+
+        assertThat(getOutcome(redeemPoints(200, 1)).getOverdraft()).isEqualTo(80);
+        assertThat(getOutcome(redeemPoints(301, 1)).getRefusal().getShortages(0).getAvailable())
+                .isEqualTo(300);
+    }
+
+    @Test
+    void aFlapDoesNotRenewTheAllowanceUntilTheDirectoryReflectsTheSpending() {
+        store.changeMode(Mode.PARTITIONED);
+        redeemPoints(ALLOWANCE, 1);
+        store.changeMode(Mode.RECOVERY);
+        store.changeMode(Mode.PARTITIONED);
+        assertThat(getRemainingPoints(100)).as("not merged").isZero();
+
+        recordProgress(20, 0);
+        assertThat(getRemainingPoints(19)).as("merged after this directory").isZero();
+        assertThat(getRemainingPoints(20)).isEqualTo(ALLOWANCE);
+
+        recordProgress(30, 25);
+        assertThat(getRemainingPoints(19)).as("a new leader's older directory").isZero();
+        assertThat(getRemainingPoints(20)).isEqualTo(ALLOWANCE);
+    }
+
+    @Test
+    void aVoidRestoresTheAllowanceButNotAsASlice() {
+        store.changeMode(Mode.PARTITIONED);
+        redeemPoints(200, 1);
+
+        store.applyOperation(new Operation.VoidSale(new Identity("7", 1)));
+
+        assertThat(getRemainingPoints(1)).isEqualTo(ALLOWANCE);
+        assertThat(store.getState().getSlices().getSlice(ACCOUNT)).isZero();
+    }
+
+    @Test
+    void validDeliveriesCannotOverflowASlice() {
+        store.changeMode(Mode.PARTITIONED);
+        Operation largest = new Operation.Delivery(
+                Collections.nCopies(Limits.MAX_LINE_COUNT, new Line(0, Limits.MAX_QUANTITY, Line.NO_PRICE)), false);
+        for (int i = 0; i < 100; i++) {
+            store.applyOperation(largest);
+        }
+
+        assertThat(getOutcome(store.applyOperation(largest)).getRefusal().getCode())
+                .isEqualTo(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED);
+        assertThat(getOutcome(store.applyOperation(new Operation.Delivery(List.of(new Line(0, 1_000_000, 5)), false)))
+                        .hasRefusal())
+                .isFalse();
+    }
+
+    private long getRemainingPoints(long directoryIndex) {
+        return store.getState().getPartitionedPoints(ACCOUNT, ALLOWANCE, directoryIndex);
+    }
+
+    private void recordProgress(long ledgerIndex, long directoryIndex) {
+        store.applyCommand(StoreCommand.newBuilder()
+                .setProgress(Progress.newBuilder()
+                        .addMergedPositions(store.getState().getLog().getPosition())
+                        .addLedgerIndexes(ledgerIndex)
+                        .addDirectoryIndexes(directoryIndex)));
+    }
+
+    private Result redeemPoints(long points, long directoryIndex) {
+        return store.applyAttempt(store.createAttempt(new Operation.Sale(List.of(), ACCOUNT, 0, points, null))
+                .setAllowance(ALLOWANCE)
+                .setDirectoryIndex(directoryIndex));
+    }
+
+    private static Outcome getOutcome(Result result) {
+        return ((Result.Recorded) result).record().getOutcome();
+    }
+
+    private static Directive.Builder createGrant(long key, long quantity) {
+        return Directive.newBuilder()
+                .setGrant(KeyQuantities.newBuilder().addKeys(key).addQuantities(quantity));
+    }
+}
