@@ -244,6 +244,22 @@ paths:
                   is_ready: {type: boolean}
                   ledger_index: {$ref: '#/components/schemas/Count'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/slice-digests:
+    get:
+      tags: [store]
+      operationId: listSliceDigests
+      summary: Read this node's fingerprint of the store's slices, which an audit compares with the hubs'
+      responses:
+        '200':
+          description: One digest a shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [slice_digests]
+                properties:
+                  slice_digests: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/rules:
     get:
       tags: [store]
@@ -822,6 +838,28 @@ paths:
       responses:
         '200': {description: The file.}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/rebuild:
+    post:
+      tags: [hub]
+      operationId: rebuildStore
+      summary: End the session of a store that lost all its disks, so that newly formatted nodes can take its place
+      description: Needs the admin token and all three hubs. Safe to repeat until the new nodes connect.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200':
+          description: Every shard is ready for the new nodes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [store, archived_position, merged_position, restart_position]
+                properties:
+                  store: {type: integer}
+                  archived_position: {type: integer}
+                  merged_position: {type: integer}
+                  restart_position: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:
     put:
       tags: [hub]
@@ -834,6 +872,10 @@ paths:
           in: query
           description: The time between freezing the ledger and summing the history.
           schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+        - name: book_gaps
+          in: query
+          description: 1 attributes the differences to the operations that a rebuilt store lost, if there is such a gap.
+          schema: {enum: [0, 1], default: 0}
       responses:
         '200':
           description: The audit is over.
@@ -869,6 +911,7 @@ paths:
                               field: {enum: [balance, sold]}
                               ledger_value: {type: [integer, 'null']}
                               history_value: {type: integer}
+                        unbooked_stores: {type: array, items: {type: integer}}
                         slices: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         '202': {description: The audit is still running. Repeat the request at the same node.}
         default: {$ref: '#/components/responses/Problem'}
@@ -896,7 +939,19 @@ paths:
                       type: object
                       required: [kind]
                       properties:
-                        kind: {type: string}
+                        kind: {enum: [history_gap, excess_return, parked_points]}
+                        account: {type: string, description: 'parked_points: the unknown account.'}
+                        points: {type: integer, description: 'The parked points, or those reversed in excess.'}
+                        original: {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
+                        is_original_found: {type: boolean}
+                        lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
+                        reversals: {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
+                        store: {type: integer, description: 'history_gap: the rebuilt store.'}
+                        archived_position: {type: integer, description: The end of the history before the gap.}
+                        merged_position: {type: integer, description: Balances include the lost operations up to here.}
+                        restart_position: {type: integer, description: The history continues after this position.}
+                        is_booked: {type: boolean}
+                        recorded_at: {type: string, format: date-time}
         default: {$ref: '#/components/responses/Problem'}
 
   /healthz:

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "store",
         description = "Opens and closes stores while the chain sells.",
-        subcommands = {StoreCommand.Add.class, StoreCommand.Retire.class},
+        subcommands = {StoreCommand.Add.class, StoreCommand.Retire.class, StoreRebuildCommand.class},
         footer = {"  escrow store add --dir /tmp/chain --region 2", "  escrow store retire --dir /tmp/chain --store 4"})
 final class StoreCommand {
     private StoreCommand() {}

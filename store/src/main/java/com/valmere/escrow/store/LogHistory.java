@@ -1,6 +1,7 @@
 package com.valmere.escrow.store;
 
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.store.history.HistorySource;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.ModeCodec;
@@ -27,6 +28,12 @@ final class LogHistory implements HistorySource {
         LogReader current = stateMachine.getState().getLog().createReader();
         reader = current;
         return current.getEndPosition();
+    }
+
+    @Override
+    public long skipGap(long position) {
+        StoreSeed seed = stateMachine.getState().getSeed();
+        return position >= seed.getArchivedPosition() ? Math.max(position, seed.getPosition()) : position;
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.store.api.Leader;
 import com.valmere.escrow.store.api.StoreApi;
@@ -27,6 +28,7 @@ import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,15 @@ public final class StoreNode implements Node {
     @Override
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
+        routes.add(
+                "GET",
+                "/v1/slice-digests",
+                Routes.Access.TILL,
+                _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(
+                        200,
+                        Map.of(
+                                "slice_digests",
+                                getState().computeSliceDigests(context.id().group())))));
     }
 
     @Override

@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 public record HubClient(ApiClient api) {
     private static final int PAGE_SIZE = 1_000;
     private static final Duration PROPAGATION_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration SESSION_EXPIRY_TIMEOUT = Duration.ofSeconds(20);
 
     public record Item(
             String sku,
@@ -28,6 +29,8 @@ public record HubClient(ApiClient api) {
             long compensated,
             long oversellLimit,
             boolean blocked) {}
+
+    public record RebuiltStore(int store, long archivedPosition, long mergedPosition, long restartPosition) {}
 
     public record Account(String account, long balance, long debt) {}
 
@@ -105,6 +108,17 @@ public record HubClient(ApiClient api) {
                 .requireSuccess()
                 .path("is_retired")
                 .asBoolean();
+    }
+
+    /** Prepares the hubs for new nodes of {@code store}, once they have noticed that the old ones are gone. */
+    public RebuiltStore rebuildStore(int store) {
+        String path = "/v1/stores/" + store + "/rebuild";
+        ApiResponse[] response = new ApiResponse[1];
+        Polling.waitUntil(SESSION_EXPIRY_TIMEOUT, () -> {
+            response[0] = api.sendRequest("POST", path, Map.of());
+            return response[0].status() != 409;
+        });
+        return Json.MAPPER.treeToValue(response[0].requireSuccess(), RebuiltStore.class);
     }
 
     private int countLaggingStores() {

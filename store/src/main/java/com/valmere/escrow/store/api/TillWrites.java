@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.ParsedRequest;
 import com.valmere.escrow.protocol.json.Prefetch;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -81,6 +82,9 @@ final class TillWrites {
     private CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, long deadlineMs) {
         String code = type == OperationType.GIFT_CARD_ISSUE ? GiftCardCodes.generateCode(context.random()) : null;
         ParsedRequest parsed = parser.parseRequest(type, body, code);
+        if (!state.hasConnected()) {
+            throw new UnavailableException("this store has not yet connected to a hub for the first time");
+        }
         Attempt.Builder attempt = Attempt.newBuilder()
                 .setRequest(RequestCodec.encodeRequest(parsed.request()))
                 .setFingerprint(parsed.fingerprint());

@@ -10,6 +10,14 @@ public interface HistorySource {
     long getLastPosition();
 
     /**
+     * Returns the end of the gap that follows {@code position} in the history of a rebuilt store, or {@code position}
+     * if there is none. Called on the event loop.
+     */
+    default long skipGap(long position) {
+        return position;
+    }
+
+    /**
      * Passes the accepted operations in {@code (afterPosition, lastPosition]} to {@code consumer}, in order. Positions
      * of other events are skipped. May run on a background thread.
      */

@@ -87,7 +87,8 @@ public final class HistoryUploader {
                 ArchiveRequest.newBuilder().setAnnounceStore(lastPosition).build();
         // A lost announcement needs no handling: the next one replaces it.
         rpc.call(gateway.get(), request, ANNOUNCE_TIMEOUT_MS)
-                .thenAccept(response -> advanceArchivedPosition(response.getArchivedPosition()));
+                .thenAccept(
+                        response -> advanceArchivedPosition(Math.min(response.getArchivedPosition(), lastPosition)));
     }
 
     private void advanceArchivedPosition(long position) {
@@ -119,7 +120,8 @@ public final class HistoryUploader {
         CompletableFuture<Block> block = blockByAfterPosition.get(afterPosition);
         if (block == null || block.isCompletedExceptionally()) {
             long lastPosition = source.getLastPosition();
-            block = context.loop().runInBackground(() -> encodeBlock(afterPosition, lastPosition));
+            long readPosition = source.skipGap(afterPosition);
+            block = context.loop().runInBackground(() -> encodeBlock(afterPosition, readPosition, lastPosition));
             block.exceptionally(failure -> {
                 LOG.warn("Cannot read the history after position {}: {}", afterPosition, failure.toString());
                 return null;
@@ -132,9 +134,9 @@ public final class HistoryUploader {
         return block;
     }
 
-    private Block encodeBlock(long afterPosition, long lastPosition) throws IOException {
+    private Block encodeBlock(long afterPosition, long readPosition, long lastPosition) throws IOException {
         BlockEncoder encoder = new BlockEncoder(context.id().group(), afterPosition);
-        for (long position = afterPosition; position < lastPosition; position += READ_STEP_POSITIONS) {
+        for (long position = readPosition; position < lastPosition; position += READ_STEP_POSITIONS) {
             source.readOperations(position, Math.min(position + READ_STEP_POSITIONS, lastPosition), recorded -> {
                 if (!encoder.isFull()) {
                     encoder.add(recorded);

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -47,6 +48,9 @@ public final class HubLink {
         long stagingTarget = NOT_STAGING;
         /** The last epoch in which the shard said that the claims are closed and the fence's directives applied. */
         long settledEpoch;
+
+        /** The epoch of the seed that the shard offers, or 0. */
+        long seedEpoch;
 
         ShardLink(int shard) {
             this.shard = shard;
@@ -209,10 +213,14 @@ public final class HubLink {
     }
 
     private void reconnectSession(ShardLink link, Reply reply, long leaseExpiryTimeMs) {
+        if (!state.hasConnected() && reply.getSeed().getEpoch() > link.session.getEpoch()) {
+            acceptSeed(link, reply.getSeed());
+            return;
+        }
         long position = state.getLog().getPosition();
         if (reply.getCursor() > position || reply.getEpoch() > link.session.getEpoch()) {
             LOGGER.warn(
-                    "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}",
+                    "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}; if it lost its disks, run 'escrow store rebuild'",
                     link.shard,
                     reply.getCursor(),
                     reply.getEpoch(),
@@ -232,6 +240,14 @@ public final class HubLink {
         leases.extendLease(link.shard, leaseExpiryTimeMs);
         leaseListener.run();
         changeMode(link, Mode.RECOVERY);
+    }
+
+    /** Commits the seed once every shard offers it, because only then is the hubs' part of the rebuild complete. */
+    private void acceptSeed(ShardLink link, StoreSeed seed) {
+        link.seedEpoch = seed.getEpoch();
+        if (links.stream().allMatch(other -> other.seedEpoch == seed.getEpoch())) {
+            committer.submitCommand(StoreCommand.newBuilder().setSeed(seed));
+        }
     }
 
     private void finishRecoveryIfDone(ShardLink link) {

@@ -1,6 +1,8 @@
 package com.valmere.escrow.store.log;
 
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
 import com.valmere.escrow.store.log.Tills.StreamKind;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -125,6 +127,18 @@ public final class EventLog {
                 tills.expireSequence(segment.getStreams(i), segment.getMaxSequences(i));
             }
             expiredFiles.addAll(LogFiles.listFiles(segment));
+        }
+    }
+
+    /** Moves an empty log to the seed's position, and counts the seed's identities as expired. */
+    public void restartLog(StoreSeed seed) {
+        if (!activeSegment.isEmpty() || !sealedSegments.isEmpty()) {
+            throw new IllegalStateException("cannot restart a log that has records, at position " + getPosition());
+        }
+        activeSegment = new ActiveSegment(files, seed.getPosition());
+        for (TillRange till : seed.getTillsList()) {
+            int stream = tills.addSequence(till.getTill(), StreamKind.OUTCOMES, till.getMaxSequence());
+            tills.expireSequence(stream, till.getMaxSequence());
         }
     }
 

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -104,6 +105,11 @@ public final class Session {
 
     void advanceMergedPosition(long position) {
         mergedPosition = Math.max(mergedPosition, position);
+    }
+
+    void restartSession(StoreSeed seed) {
+        epoch = seed.getEpoch();
+        mergedPosition = seed.getPosition();
     }
 
     void markRetired() {

@@ -5,6 +5,8 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.EventLog;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
 public final class StoreState {
@@ -37,6 +40,7 @@ public final class StoreState {
     private final Effects effects;
     private long retentionTimeMs;
     private long archivedPosition;
+    private StoreSeed seed;
 
     private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, LogFiles files) throws IOException {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
@@ -52,6 +56,7 @@ public final class StoreState {
         this.effects = new Effects(sessions.size());
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
+        this.seed = snapshot.getSeed();
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
@@ -144,6 +149,42 @@ public final class StoreState {
         return archivedPosition;
     }
 
+    /** Returns where this store restarted after it lost its disks, or the default instance. */
+    public StoreSeed getSeed() {
+        return seed;
+    }
+
+    /**
+     * Returns whether a shard has ever accepted this store's position. Until then the store may be the empty successor
+     * of a lost one, so it records nothing.
+     */
+    public boolean hasConnected() {
+        for (Session session : sessions) {
+            if (session.getEpoch() > seed.getEpoch()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the digest of the slices of each shard, for an audit. */
+    public List<SliceDigest> computeSliceDigests(int store) {
+        long[] digests = new long[sessions.size() + 1];
+        slices.streamKeys().forEach(key -> digests[getShard(key)] += SliceDigest.hashSlice(key, slices.getSlice(key)));
+        return IntStream.rangeClosed(1, sessions.size())
+                .mapToObj(shard -> new SliceDigest(
+                        store, shard, log.getPosition(), getSession(shard).getAppliedDirective(), digests[shard]))
+                .toList();
+    }
+
+    void applySeed(StoreSeed newSeed) {
+        if (!hasConnected() && newSeed.getEpoch() > seed.getEpoch()) {
+            log.restartLog(newSeed);
+            sessions.forEach(session -> session.restartSession(newSeed));
+            seed = newSeed.toBuilder().clearTills().build();
+        }
+    }
+
     CreditLimit getCreditLimit() {
         return creditLimit;
     }
@@ -201,6 +242,7 @@ public final class StoreState {
                 .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setRetentionTimeMs(retentionTimeMs)
                 .setArchivedPosition(archivedPosition)
+                .setSeed(seed)
                 .addAllSessions(sessions.stream().map(Session::captureSnapshot).toList())
                 .addAllSpending(spending.stream()
                         .map(UnreflectedSpending::captureSnapshot)

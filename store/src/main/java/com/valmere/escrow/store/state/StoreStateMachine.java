@@ -69,6 +69,10 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 current.applyProgress(command.getProgress());
                 yield Result.Applied.NO_DECISIONS;
             }
+            case SEED -> {
+                current.applySeed(command.getSeed());
+                yield Result.Applied.NO_DECISIONS;
+            }
             case KIND_NOT_SET ->
                 throw new IllegalStateException("the command at index " + index + " has no known kind");
         };

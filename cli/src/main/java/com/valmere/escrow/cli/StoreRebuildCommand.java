@@ -1,0 +1,126 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.audit.Audit;
+import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.process.NodeProcesses;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "rebuild",
+        description = {
+            "Rebuilds a store that lost all three disks, from the hubs. All three hubs must run.",
+            "What the store had not sent to a hub is lost, and GET /v1/discrepancies lists the gap. If even one disk"
+                    + " survived, recover from that disk instead."
+        },
+        footer = "  escrow store rebuild --dir /tmp/chain --store 4")
+final class StoreRebuildCommand extends BaseCommand {
+    @Mixin
+    private DirectoryOption directory;
+
+    @Option(
+            names = "--store",
+            paramLabel = "N",
+            required = true,
+            converter = Converters.StoreNumber.class,
+            description = "The store to rebuild.")
+    private int store;
+
+    @Option(
+            names = "--discard-data",
+            description = "In a local cluster, rename the store's data directories if they are not empty.")
+    private boolean discardsData;
+
+    @Override
+    void execute() throws IOException {
+        try (DeploymentClient client = directory.openClient()) {
+            List<NodeId> nodes = NodeId.ofStore(store, 1).getGroupMembers();
+            requireLostStore(client, nodes);
+            LocalCluster cluster = LocalCluster.isLocalCluster(directory.path) ? directory.openCluster() : null;
+            if (cluster != null) {
+                requireEmptyDirectories(nodes);
+                cluster.killNodes(nodes);
+            }
+            HubClient hubs = client.createHubClient();
+            printGap(hubs.rebuildStore(store));
+            if (cluster != null) {
+                startNewNodes(
+                        cluster,
+                        nodes.stream().map(client.getDeployment()::getNode).toList());
+            } else {
+                getOutput().println("Now run 'escrow host format' on the store's hosts, and start its nodes.");
+            }
+            if (!Audit.bookGaps(hubs)) {
+                getOutput().println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
+            }
+        }
+    }
+
+    private void requireLostStore(DeploymentClient client, List<NodeId> nodes) {
+        if (!client.getDeployment().getStores().contains(store)) {
+            throw new CommandException("the deployment has no store " + store + ".");
+        }
+        for (NodeId node : nodes) {
+            if (client.probeNode(client.getDeployment().getNode(node), "/readyz")
+                    .isPresent()) {
+                throw new CommandException(node + " is running with intact data, so store " + store
+                        + " is not lost. To abandon that data, stop the store's nodes first.");
+            }
+        }
+    }
+
+    private void requireEmptyDirectories(List<NodeId> nodes) throws IOException {
+        for (NodeId node : nodes) {
+            Path dataDirectory = directory
+                    .getDirectory()
+                    .getDataDirectory(directory.getDirectory().readDeployment().getNode(node));
+            if (!discardsData && hasFiles(dataDirectory)) {
+                throw new CommandException(dataDirectory + " is not empty, and may hold sales that no hub has."
+                        + " Add --discard-data to rebuild the store without it.");
+            }
+        }
+    }
+
+    private void startNewNodes(LocalCluster cluster, List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            Path dataDirectory = cluster.getDirectory().getDataDirectory(node);
+            if (hasFiles(dataDirectory)) {
+                Files.move(
+                        dataDirectory,
+                        Path.of(dataDirectory + ".discarded-" + Instant.now().toEpochMilli()));
+            }
+        }
+        new NodeProcesses(cluster.getDirectory()).formatNodes(nodes);
+        cluster.addStore(store, nodes.getFirst().region());
+        getOutput().println("Store " + store + " is rebuilt and connected.");
+    }
+
+    private void printGap(HubClient.RebuiltStore rebuilt) {
+        getOutput()
+                .printf(
+                        "The hubs have the history of store %d through position %d, and its balances through %d.%n"
+                                + "It continues after position %d. Count its stock: sales after the balances' position are lost.%n",
+                        store, rebuilt.archivedPosition(), rebuilt.mergedPosition(), rebuilt.restartPosition());
+    }
+
+    private static boolean hasFiles(Path dataDirectory) throws IOException {
+        if (!Files.isDirectory(dataDirectory)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(dataDirectory)) {
+            return entries.findAny().isPresent();
+        }
+    }
+}
