@@ -1,12 +1,16 @@
 package com.valmere.escrow.cli.bench;
 
+import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.FlashSaleScenario;
 import com.valmere.escrow.bench.scenario.FlashSaleScenario.Round;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,6 +51,12 @@ final class FlashSaleCommand extends ScenarioCommand {
             description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
     private List<Round> rounds = List.of(Round.values());
 
+    @Option(
+            names = "--reclaim-policy",
+            paramLabel = "POLICY",
+            description = "Set the chain's reclaim_policy first, such as full, forecast or none.")
+    private @Nullable String reclaimPolicy;
+
     @Mixin
     private SeedOption seedOption;
 
@@ -56,6 +66,10 @@ final class FlashSaleCommand extends ScenarioCommand {
     @Override
     Figures runScenario() throws IOException {
         try (Chain chain = selection.openChain(seedOption.seed)) {
+            if (reclaimPolicy != null) {
+                new HubApi(chain, 1)
+                        .execute(Call.ofJson("PUT", "/v1/settings", Map.of("reclaim_policy", reclaimPolicy)));
+            }
             return new FlashSaleScenario(seedOption.seed, unitCount, duration, timeBeforeCut, rounds)
                     .run(chain, this::printProgress);
         }
