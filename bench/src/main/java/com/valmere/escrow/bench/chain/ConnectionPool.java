@@ -40,7 +40,7 @@ final class ConnectionPool {
     private final Deque<HttpConnection> idleConnections = new ArrayDeque<>();
     private final Deque<WaitingCall> waitingCalls = new ArrayDeque<>();
     private int connectionCount;
-    private int connectingCount;
+    private boolean isConnecting;
 
     private record WaitingCall(Call call, CompletableFuture<Reply> reply) {}
 
@@ -72,10 +72,7 @@ final class ConnectionPool {
         } else {
             bootstrap.config().group().execute(() -> reply.completeExceptionally(new IOException("no connection")));
         }
-        int missingCount = waitingCalls.size() + SPARE_CONNECTION_COUNT - idleConnections.size() - connectingCount;
-        for (int i = Math.min(missingCount, MAX_CONNECTION_COUNT - connectionCount); i > 0; i--) {
-            openConnection();
-        }
+        openConnectionIfNeeded();
     }
 
     void addIdleConnection(HttpConnection connection) {
@@ -91,9 +88,15 @@ final class ConnectionPool {
         idleConnections.remove(connection);
     }
 
-    private void openConnection() {
+    /** One at a time: a burst of handshakes would slow a node that is already slow, and so cause more of them. */
+    private void openConnectionIfNeeded() {
+        if (isConnecting
+                || idleConnections.size() >= SPARE_CONNECTION_COUNT
+                || connectionCount >= MAX_CONNECTION_COUNT) {
+            return;
+        }
         connectionCount++;
-        connectingCount++;
+        isConnecting = true;
         ChannelFuture connecting = bootstrap.connect();
         Channel channel = connecting.channel();
         channel.closeFuture().addListener(_ -> connectionCount--);
@@ -106,13 +109,15 @@ final class ConnectionPool {
     }
 
     private void finishConnecting(Channel channel, Future<?> ready) {
-        connectingCount--;
+        isConnecting = false;
         if (ready.isSuccess() && channel.isActive()) {
             addIdleConnection(channel.pipeline().get(HttpConnection.class));
+            openConnectionIfNeeded();
             return;
         }
+        IOException failure = new IOException("cannot reach " + host, ready.cause());
         for (int i = waitingCalls.size(); i > 0; i--) {
-            waitingCalls.remove().reply().completeExceptionally(new IOException("cannot reach " + host, ready.cause()));
+            waitingCalls.remove().reply().completeExceptionally(failure);
         }
     }
 

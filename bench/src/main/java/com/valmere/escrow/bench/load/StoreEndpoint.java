@@ -18,7 +18,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Sends operations to a store's leader, and fails over as a careful till does. A silent node does not end an attempt:
- * the request also goes to the next node, the first answer wins, and any later one must equal it.
+ * the request also goes to the next node, the first answer wins, and any later one must equal it. A node that is
+ * merely slow still answers other requests, and gets more time, so that repeats do not add to an overload.
  */
 public final class StoreEndpoint implements Endpoint {
     private static final long MIN_HEDGE_DELAY_NS = Duration.ofMillis(100).toNanos();
@@ -32,6 +33,7 @@ public final class StoreEndpoint implements Endpoint {
     private final int store;
     private final OperationWriter writer;
     private final Consumer<String> errorListener;
+    private final long[] lastAnswerNsByReplica = new long[NodeId.REPLICA_COUNT + 1];
     private int preferredReplica = 1;
     private boolean isClosed;
 
@@ -46,8 +48,9 @@ public final class StoreEndpoint implements Endpoint {
         OperationWriter writer = traffic.createWriter();
         return (client, store, errorListener) -> {
             StoreEndpoint endpoint = new StoreEndpoint(client, store, writer, errorListener);
-            // Spread over the interval, so that the probes of many stores never form a burst.
-            client.schedule(LEADER_PROBE_INTERVAL.toNanos() * (store % 100) / 100, endpoint::probeLeader);
+            client.schedule(0, endpoint::probeLeader);
+            // Spread over the interval, so that the probes of many stores do not keep arriving in bursts.
+            client.schedule(LEADER_PROBE_INTERVAL.toNanos() * (store % 100) / 100, endpoint::probeLeaderRepeatedly);
             return endpoint;
         };
     }
@@ -77,11 +80,15 @@ public final class StoreEndpoint implements Endpoint {
         isClosed = true;
     }
 
+    private void probeLeaderRepeatedly() {
+        if (!isClosed) {
+            probeLeader();
+            client.schedule(LEADER_PROBE_INTERVAL.toNanos(), this::probeLeaderRepeatedly);
+        }
+    }
+
     /** Asks all three nodes, which also keeps a connection to each open for a failover. */
     private void probeLeader() {
-        if (isClosed) {
-            return;
-        }
         for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
             client.send(node, STATUS).thenAccept(reply -> {
                 if (reply.isSuccess() && reply.parseBody().path("is_leader").asBoolean(false)) {
@@ -89,7 +96,6 @@ public final class StoreEndpoint implements Endpoint {
                 }
             });
         }
-        client.schedule(LEADER_PROBE_INTERVAL.toNanos(), this::probeLeader);
     }
 
     private static int getNextReplica(int replica) {
@@ -128,9 +134,19 @@ public final class StoreEndpoint implements Endpoint {
             client.send(NodeId.ofStore(store, replica), call)
                     .handle((reply, _) -> handleReply(attempt, replica, reply))
                     .exceptionally(result::completeExceptionally);
-            client.schedule(
-                    Math.clamp(getElapsedNs() / 2, MIN_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS),
-                    () -> sendAttemptAfter(attempt));
+            scheduleHedge(attempt, replica, client.getTimeNs());
+        }
+
+        private void scheduleHedge(int attempt, int replica, long sentNs) {
+            long delayNs = Math.clamp(getElapsedNs() / 2, MIN_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS);
+            client.schedule(delayNs, () -> {
+                long nowNs = client.getTimeNs();
+                if (nowNs - lastAnswerNsByReplica[replica] >= delayNs || nowNs - sentNs >= MAX_HEDGE_DELAY_NS) {
+                    sendAttemptAfter(attempt);
+                } else if (!result.isDone()) {
+                    scheduleHedge(attempt, replica, sentNs);
+                }
+            });
         }
 
         private boolean handleReply(int attempt, int replica, @Nullable Reply reply) {
@@ -140,10 +156,12 @@ public final class StoreEndpoint implements Endpoint {
                         () -> sendAttemptAfter(attempt));
                 return false;
             }
+            lastAnswerNsByReplica[replica] = client.getTimeNs();
             Outcome outcome = parseOutcome(reply);
             if (!result.isDone()) {
-                if (attempt > 1) {
+                if (attempt > 1 && client.getTimeNs() - lastAnswerNsByReplica[preferredReplica] >= MIN_HEDGE_DELAY_NS) {
                     preferredReplica = replica;
+                    probeLeader();
                 }
                 return result.complete(outcome);
             }
