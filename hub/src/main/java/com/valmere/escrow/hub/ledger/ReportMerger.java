@@ -117,7 +117,10 @@ record ReportMerger(
 
         LongSortedSet claimedKeys = new LongAVLTreeSet();
         for (Report report : reports) {
-            KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, claimedKeys));
+            KeySumsReader.forEach(
+                    report.getSums(),
+                    keys -> table.prefetch(keys, session),
+                    sum -> applySum(session, sum, claimedKeys));
             workCounts.mergedEntryCount += report.getSums().getKeyDeltasCount();
         }
         if (isNewEpoch) {
@@ -129,8 +132,7 @@ record ReportMerger(
 
         for (Report report : reports) {
             // A long cut touches far more accounts than items, and they can wait for their next purchase.
-            boolean refillsAccounts = reports.size() == 1;
-            KeySumsReader.forEach(report.getSums(), sum -> followUp(session, sum, refillsAccounts));
+            KeySumsReader.forEach(report.getSums(), sum -> followUp(session, sum, !isNewEpoch));
             report.getIntentsList().forEach(intent -> accounts.decide(intent, session));
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }

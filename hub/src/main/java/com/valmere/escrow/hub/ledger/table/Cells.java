@@ -29,6 +29,11 @@ final class Cells {
         return cell != ABSENT && getStore(cell) == store ? cell : ABSENT;
     }
 
+    /** Reads the cell at which {@link #find} starts, without a branch on its content. */
+    long readFirstProbe(long table, int store) {
+        return table == 0 ? 0 : memory.get(getCell(table, HashCommon.mix(store)));
+    }
+
     /** Adds a zero cell for a store that has none, and returns the table's new name. */
     long insert(long table, int store) {
         int capacity = getCapacity(table);
@@ -41,7 +46,7 @@ final class Cells {
 
     void forEach(long table, IntConsumer cellConsumer) {
         for (int slot = 0; slot < getCapacity(table); slot++) {
-            int cell = getAddress(table) + slot * CELL_SIZE;
+            int cell = getCell(table, slot);
             if (getStore(cell) != 0) {
                 cellConsumer.accept(cell);
             }
@@ -77,7 +82,7 @@ final class Cells {
         int capacity = getCapacity(table);
         int firstSlot = HashCommon.mix(store);
         for (int step = 0; step < capacity; step++) {
-            int cell = getAddress(table) + ((firstSlot + step) & (capacity - 1)) * CELL_SIZE;
+            int cell = getCell(table, firstSlot + step);
             int occupant = getStore(cell);
             if (occupant == store || occupant == 0) {
                 return cell;
@@ -114,6 +119,10 @@ final class Cells {
         memory.set(sizeClass, memory.get(address));
         memory.set(address, 0);
         return address;
+    }
+
+    private static int getCell(long table, int slot) {
+        return getAddress(table) + (slot & (getCapacity(table) - 1)) * CELL_SIZE;
     }
 
     private static int getAddress(long table) {

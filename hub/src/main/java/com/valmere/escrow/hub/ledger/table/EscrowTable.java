@@ -25,6 +25,10 @@ public final class EscrowTable {
     /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
     private final Long2IntOpenHashMap balanceIndexByKey = new Long2IntOpenHashMap();
 
+    /** Keeps the compiler from removing the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     public EscrowTable(int shard, int shardCount) {
         this(shard, shardCount, new PagedLongs(), new PagedLongs(), new PagedLongs());
     }
@@ -59,6 +63,31 @@ public final class EscrowTable {
             throw new IllegalStateException("shard " + shard + " has no key " + key);
         }
         return escrow;
+    }
+
+    /**
+     * Loads the rows of {@code keys}, and the holder's cells, into the CPU cache. Merging a key takes up to six
+     * dependent cache misses; in these short loops the misses of different keys overlap instead.
+     */
+    public void prefetch(long[] keys, Holder holder) {
+        int[] indexes = new int[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            indexes[i] = Keys.isItem(keys[i]) ? Keys.getItemIndex(keys[i], shardCount) : balanceIndexByKey.get(keys[i]);
+        }
+        long[] cellTables = new long[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            if (Keys.isItem(keys[i])) {
+                int address = indexes[i] * Item.ITEM_ROW_SIZE;
+                cellTables[i] = itemRows.get(address + Escrow.CELL_TABLE);
+                prefetchSink += itemRows.get(address) + itemRows.get(address + Item.ITEM_ROW_SIZE - 1);
+            } else if (indexes[i] != ABSENT) {
+                int address = indexes[i] * Escrow.ROW_SIZE;
+                prefetchSink += balanceRows.get(address) + balanceRows.get(address + Escrow.ROW_SIZE - 1);
+            }
+        }
+        for (long cellTable : cellTables) {
+            prefetchSink += cells.readFirstProbe(cellTable, holder.getStore());
+        }
     }
 
     public int getItemCount() {
