@@ -63,7 +63,8 @@ final class ActionEndpoints {
         return shards.query(getShard(id), LedgerQuery.newBuilder().setGetAction(id), request)
                 .thenApply(result -> result.getActionsList().stream()
                         .findFirst()
-                        .orElseThrow(() -> new Problem(404, "not_found", "the ledger has no external action " + id)));
+                        .orElseThrow(
+                                () -> new Problem(404, "unknown_action", "the ledger has no external action " + id)));
     }
 
     /** The operator vouches that the receiver did not run the action, which closes any open attempt. */

@@ -38,7 +38,7 @@ final class ConsoleEndpoints {
         try (InputStream file =
                 matcher.matches() ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name) : null) {
             if (file == null) {
-                throw new Problem(404, "not_found", "the console has no such file");
+                throw new Problem(404, "unknown_file", "the console has no such file");
             }
             return CompletableFuture.completedFuture(
                     new HttpResponse(200, getContentType(matcher.group(1)), file.readAllBytes(), HEADERS));

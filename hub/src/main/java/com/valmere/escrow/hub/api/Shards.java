@@ -24,7 +24,7 @@ record Shards(LedgerClient client, int count) {
     }
 
     CompletableFuture<CommandResult> submit(int shard, LedgerCommand.Builder command) {
-        return client.submit(shard, command.build()).thenApply(Shards::checkStatus);
+        return client.submit(shard, command.build()).thenApply(result -> checkStatus(command, result));
     }
 
     /** The shards commit independently, so after a failure the caller must repeat {@code command}. */
@@ -41,10 +41,10 @@ record Shards(LedgerClient client, int count) {
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }
 
-    private static CommandResult checkStatus(CommandResult result) {
+    private static CommandResult checkStatus(LedgerCommand.Builder command, CommandResult result) {
         return switch (result.getStatus()) {
             case STATUS_OK, STATUS_CREATED, STATUS_PENDING -> result;
-            case STATUS_NOT_FOUND -> throw createProblem(404, "not_found", result, "the ledger has no such record");
+            case STATUS_NOT_FOUND -> throw createNotFoundProblem(command);
             case STATUS_INSUFFICIENT_STOCK ->
                 throw createProblem(409, "insufficient_stock", result, "quantity would remove more than on_hand");
             case STATUS_IDEMPOTENCY_CONFLICT ->
@@ -53,6 +53,15 @@ record Shards(LedgerClient client, int count) {
             case STATUS_CONFLICT, UNRECOGNIZED ->
                 throw createProblem(409, "conflict", result, "the request does not fit the current state");
         };
+    }
+
+    private static Problem createNotFoundProblem(LedgerCommand.Builder command) {
+        String subject = switch (command.getKindCase()) {
+            case ADJUST_ITEM -> "item";
+            case UPDATE_ACTION -> "action";
+            default -> "store";
+        };
+        return new Problem(404, "unknown_" + subject, "the ledger has no such " + subject);
     }
 
     private static Problem createProblem(int status, String code, CommandResult result, String defaultDetail) {

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.OverloadedException;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ public final class CommandSubmitter {
         }
         int cost = CommandCosts.getCost(command);
         if (cost > MAX_QUEUED_BULK_COST - queuedBulkCost) {
-            return CompletableFuture.failedFuture(new UnavailableException("the shard's bulk queue is full"));
+            return CompletableFuture.failedFuture(new OverloadedException("the shard's bulk queue is full"));
         }
         BulkCommand bulk = new BulkCommand(command, cost, new CompletableFuture<>());
         bulkQueue.add(bulk);

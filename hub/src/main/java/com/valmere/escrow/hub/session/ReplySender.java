@@ -75,6 +75,10 @@ final class ReplySender {
         }
     }
 
+    void cancelPushes() {
+        pushQueue.clear();
+    }
+
     void resendIfOverdue(StoreLink link, long nowMs) {
         long timeoutMs = link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
                 ? context.timeouts().reportIntervalMs()

@@ -55,7 +55,7 @@ public final class SessionService {
 
         context.network().subscribe(Channel.SHARD_REPORT, this::handleReports);
         context.network().subscribe(Channel.SHARD_BULK_REPORT, this::handleReports);
-        replica.addLeadershipListener(links::clear);
+        replica.addLeadershipListener(this::discardSoftState);
         submitter.addCommitListener(this::pushUpdates);
         context.loop().scheduleRepeatedly(SWEEP_INTERVAL_MS, this::sweepSessions);
         context.loop().scheduleRepeatedly(Ledger.TICK_INTERVAL_MS, this::submitTickIfNeeded);
@@ -69,6 +69,11 @@ public final class SessionService {
             list.addLinks(getLink(store).createView(requireNonNull(ledger.getSession(store)), nowMs));
         }
         return list;
+    }
+
+    private void discardSoftState() {
+        links.clear();
+        replySender.cancelPushes();
     }
 
     private StoreLink getLink(int store) {
