@@ -73,7 +73,11 @@ public record HubClient(ApiClient api) {
 
     /** Returns the elements of the paged list {@code listName} at {@code path}, which may have a query already. */
     public Stream<JsonNode> streamList(String path, String listName) {
-        String firstPagePath = path + (path.contains("?") ? "&" : "?") + "limit=" + PAGE_SIZE;
+        return streamList(path, listName, PAGE_SIZE);
+    }
+
+    public Stream<JsonNode> streamList(String path, String listName, int pageSize) {
+        String firstPagePath = path + (path.contains("?") ? "&" : "?") + "limit=" + pageSize;
         return Stream.iterate(api.getJson(firstPagePath), Objects::nonNull, page -> getNextPage(firstPagePath, page))
                 .flatMap(page -> page.required(listName).valueStream());
     }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.cluster.exporting;
 
 import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.hub.api.QueryParameters;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.Writer;
@@ -41,7 +42,7 @@ public final class CsvExport {
         return switch (subject) {
             case PRODUCTS ->
                 writeRows(
-                        hubs.streamList("/v1/items", "items"),
+                        hubs.streamList("/v1/items", "items", QueryParameters.MAX_LIMIT),
                         "sku,name,unit,on_hand,debt,sold,held,compensated,imported,adjusted,blocked",
                         output,
                         protectsText);
@@ -83,7 +84,7 @@ public final class CsvExport {
     }
 
     private static Stream<JsonNode> streamBalances(HubClient hubs, String kind) {
-        return hubs.streamList("/v1/balances", "balances")
+        return hubs.streamList("/v1/balances", "balances", QueryParameters.MAX_LIMIT)
                 .filter(balance -> balance.required("kind").asString().equals(kind));
     }
 }

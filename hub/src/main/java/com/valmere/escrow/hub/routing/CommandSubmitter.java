@@ -15,14 +15,15 @@ import java.util.function.DoubleConsumer;
 
 /**
  * The only way into this node's Raft log. Small commands enter at once. Bulk commands wait in a queue, and enter only a
- * few milliseconds' work at a time, so that the log never holds much ahead of a small command. Confined to the node's
+ * bounded amount at a time, so that the log never holds much ahead of a small command. Confined to the node's
  * event loop.
  */
 public final class CommandSubmitter {
-    static final int MAX_IN_FLIGHT_BULK_COST = 64_000;
+    /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
+    private static final int MAX_IN_FLIGHT_BULK_COST = 256_000;
 
     /** Holds a full partial report from each of 300 stores. A decoded key takes 24 bytes. */
-    static final int MAX_QUEUED_BULK_COST = 10_000_000;
+    private static final int MAX_QUEUED_BULK_COST = 10_000_000;
 
     private record BulkCommand(LedgerCommand command, int cost, CompletableFuture<CommandResult> result) {}
 

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest {
     @Test
     void borrowOvertakesTheCatchUpReportsOfOtherStores() {
-        SimulatedHubs hubs = new SimulatedHubs(1, 41);
+        SimulatedHubs hubs = new SimulatedHubs(1, 81);
         Simulator simulator = hubs.simulator;
-        List<ScriptedStore> stores = ScriptedStore.connectStores(simulator, 41);
+        List<ScriptedStore> stores = ScriptedStore.connectStores(simulator, 81);
         hubs.importProduct("milk", 1_000_000);
         ScriptedStore borrower = stores.getFirst();
         int shard = borrower.getSession("milk").shard;
@@ -42,7 +42,7 @@ class AdmissionTest {
         borrower.borrow("milk", quantity);
         simulator.runUntil(() -> borrower.getSlice("milk") >= quantity, 150);
 
-        assertThat(catchUps).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(20);
+        assertThat(catchUps).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(catchUps.size() / 2);
         simulator.runUntil(() -> catchUps.stream().allMatch(ScriptedStore.Session::isMerged), 5_000);
         String target = "/v1/accounts/" + Keys.formatAccount(accountKeys[0]);
         assertThat(hubs.send("GET", target, "").getLong("parked_points")).isEqualTo(catchUps.size());
