@@ -1,14 +1,19 @@
 package com.valmere.escrow.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -120,6 +125,30 @@ class FailoverTest {
         leader.start();
 
         assertThat(group.awaitLeader()).isEqualTo(leader);
+    }
+
+    @Test
+    void storesAVoteBeforeItIsSent() throws IOException {
+        TestGroup group = TestGroup.start(1, RaftSettings.STORE);
+        Member leader = group.awaitLeader();
+        Map<SimulatedDisk, Integer> termsByDiskCopy = new LinkedHashMap<>();
+        group.simulator.getNetwork().addFilter((sender, _, _, payload) -> {
+            RaftEnvelope envelope = assertDoesNotThrow(() -> RaftEnvelope.parseFrom(payload));
+            if (envelope.hasVoteRequest() || envelope.getVoteGranted()) {
+                termsByDiskCopy.put(group.simulator.getHost(sender).getDisk().copy(), envelope.getTerm());
+            }
+            return true;
+        });
+
+        leader.host.crash();
+        Member successor = group.awaitLeader();
+
+        assertThat(termsByDiskCopy).hasSize(3);
+        for (Map.Entry<SimulatedDisk, Integer> vote : termsByDiskCopy.entrySet()) {
+            RaftLog log = RaftLog.open(vote.getKey(), 0);
+            assertThat(log.getTerm()).isEqualTo(vote.getValue());
+            assertThat(log.getVotedFor()).isEqualTo(successor.getId().replica());
+        }
     }
 
     @Test
