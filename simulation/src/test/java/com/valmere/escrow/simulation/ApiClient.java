@@ -75,6 +75,16 @@ final class ApiClient {
         return answer.join();
     }
 
+    /** Runs the world until an audit that {@code coordinator} runs is over, and returns each hub's result. */
+    JsonNode runAudit(NodeId coordinator, String query) {
+        Request request = Request.ofWrite(List.of(coordinator), "PUT", "/v1/audits/" + nextRequestId + query, null);
+        JsonNode state;
+        do {
+            state = await(request);
+        } while (state.required("is_running").asBoolean());
+        return state.required("hubs");
+    }
+
     private void sendAttempt(long requestId, Consumer<Answer> listener) {
         Request request = openRequests.get(requestId);
         if (request == null) {

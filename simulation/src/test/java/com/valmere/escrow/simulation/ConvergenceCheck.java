@@ -58,6 +58,13 @@ record ConvergenceCheck(
                 P1.check(card.path("balance").asLong(-1) == balance, "%s should have %d: %s", key, balance, card);
             }
         });
+        for (JsonNode hub : client.runAudit(hubNodes.getFirst(), "")) {
+            boolean isClean = hub.get("error").isNull()
+                    && hub.get("difference_count").asInt()
+                                    + hub.get("pending_gift_card_count").asInt()
+                            == 0;
+            P1.check(isClean, "the audit is not clean: %s", hub);
+        }
     }
 
     /** Returns the stores that are not yet connected, merged and archived, as they and each hub report it. */

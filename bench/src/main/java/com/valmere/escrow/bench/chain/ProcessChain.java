@@ -116,11 +116,20 @@ public final class ProcessChain implements Chain {
     }
 
     public NodeId findStoreLeader(int store) throws IOException {
-        return readStatuses(NodeId.ofStore(store, 1).getGroupMembers())
+        return findLeader(NodeId.ofStore(store, 1));
+    }
+
+    public int getRegion(int store) {
+        return deployment.getNode(NodeId.ofStore(store, 1)).region();
+    }
+
+    /** Returns the leader of the Raft group of {@code member}. */
+    public NodeId findLeader(NodeId member) throws IOException {
+        return readStatuses(member.getGroupMembers())
                 .filter(NodeStatus::isLeader)
                 .map(status -> NodeId.parse(status.id()))
                 .findFirst()
-                .orElseThrow(() -> new CommandException("store " + store + " has no leader"));
+                .orElseThrow(() -> new CommandException("the group of " + member + " has no leader"));
     }
 
     /** Returns the processes of those {@code nodes} that run on this machine. */

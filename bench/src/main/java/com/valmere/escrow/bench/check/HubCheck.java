@@ -7,6 +7,7 @@ import com.valmere.escrow.traffic.Product;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -31,9 +32,9 @@ public final class HubCheck {
     }
 
     /** Runs every check, and returns how long the hubs took to merge and archive the last operation. */
-    public Duration checkAll(ItemTotals initial, List<Product> products) {
+    public Duration checkAll(ItemTotals initial, List<Product> products, Set<Integer> unscannedStores) {
         Duration mergeTime = waitUntilMerged();
-        checkHistories();
+        checkHistories(unscannedStores);
         checkTotals(initial, products);
         runAudit();
         return mergeTime;
@@ -53,9 +54,10 @@ public final class HubCheck {
     }
 
     /** Checks that each hub's history has every acknowledged operation exactly once, and no other. */
-    public void checkHistories() {
-        List<Map.Entry<Integer, HistoryDigest>> stores =
-                List.copyOf(acknowledgements.digestsByStore().entrySet());
+    public void checkHistories(Set<Integer> unscannedStores) {
+        List<Map.Entry<Integer, HistoryDigest>> stores = acknowledgements.digestsByStore().entrySet().stream()
+                .filter(entry -> !unscannedStores.contains(entry.getKey()))
+                .toList();
         hubs.getFirst().runAll(stores.size() * hubs.size(), CONCURRENT_SCAN_COUNT, index -> {
             int hubIndex = index % hubs.size();
             int store = stores.get(index / hubs.size()).getKey();

@@ -68,7 +68,7 @@ public final class DistributedPeak {
         files.writeGeneratorResult(new GeneratorResult(settings, window, stores, null, result));
         HubCheck check = new HubCheck(chain, result.acknowledgements(), result.errors());
         long mergeMs = check.waitUntilMerged().toMillis();
-        check.checkHistories();
+        check.checkHistories(Set.of());
         files.writeGeneratorResult(new GeneratorResult(settings, window, stores, mergeMs, result));
 
         Figures figures = new Figures("peak-load", settings.seed(), stores.size());

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** The stores whose links a scenario breaks, and the others. */
-record StoreGroups(List<Integer> affected, List<Integer> unaffected) {
+public record StoreGroups(List<Integer> affected, List<Integer> unaffected) {
     /** 300 of 1,800. */
     private static final int STORES_PER_AFFECTED_STORE = 6;
 
-    static StoreGroups ofChain(int storeCount) {
+    public static StoreGroups ofChain(int storeCount) {
         int affectedCount = Math.max(1, storeCount / STORES_PER_AFFECTED_STORE);
         return new StoreGroups(
                 IntStream.rangeClosed(1, affectedCount).boxed().toList(),

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             StoreBenchCommand.class,
             PeakCommand.class,
             FailoverCommand.class,
+            StormCommand.class,
             FlashSaleCommand.class,
             FlapCommand.class,
             LongCutCommand.class,

@@ -1,0 +1,100 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.proxy.LinkEnd;
+import com.valmere.escrow.cluster.proxy.LinkShape;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a storm does to the chain.
+ *
+ * @param link the shape of the cut-off stores' links
+ * @param cutsHub whether the stores are those of one region, and lose its hub with them
+ * @param killDelay the time from the heal to the kill of a shard leader and a store leader; zero kills nothing
+ * @param commands replace the local cluster's proxy, for a chain on other machines; nothing is shaped or killed then
+ */
+public record StormFaults(
+        int cutStoreCount,
+        LinkShape link,
+        boolean cutsHub,
+        Duration killDelay,
+        @Nullable LinkCommands commands) {
+    /** The checks read hub 1, so the storm spares it. */
+    private static final int CUT_HUB = 3;
+
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+    /** Shell commands. Each gets the stores as a comma-separated list in the environment variable STORES. */
+    public record LinkCommands(String cut, String heal) {}
+
+    List<Integer> selectStores(ProcessChain chain) {
+        List<Integer> stores = CheckedRun.listStores(chain).stream()
+                .filter(store -> !cutsHub || chain.getRegion(store) == CUT_HUB)
+                .limit(cutStoreCount)
+                .toList();
+        if (stores.size() < cutStoreCount || cutStoreCount == chain.getStoreCount()) {
+            throw new CommandException("cannot cut " + cutStoreCount + " of " + chain.getStoreCount()
+                    + " stores: one must stay connected, and with a hub they must all be in its region");
+        }
+        return stores;
+    }
+
+    void cutLinks(ProcessChain chain, List<Integer> stores) throws IOException {
+        if (commands != null) {
+            runCommand(commands.cut(), stores);
+            return;
+        }
+        chain.setCut(stores, true);
+        chain.getLocalCluster()
+                .getLinks()
+                .setShape(stores.stream().map(LinkEnd::ofStore).toList(), link);
+    }
+
+    void cutHub(ProcessChain chain) throws IOException {
+        if (cutsHub) {
+            chain.getLocalCluster().getLinks().cutHub(CUT_HUB);
+        }
+    }
+
+    void healLinks(ProcessChain chain, List<Integer> stores) throws IOException {
+        if (commands != null) {
+            runCommand(commands.heal(), stores);
+        } else {
+            chain.getLocalCluster().getLinks().healAll();
+        }
+    }
+
+    /** Kills the leaders of {@code store} and of its home shard, and restarts them as a service manager would. */
+    void killLeaders(ProcessChain chain, int store, Consumer<String> progress) throws IOException {
+        if (killDelay.isZero() || commands != null) {
+            return;
+        }
+        long killTimeNs = chain.getTimeNs() + killDelay.toNanos();
+        LocalCluster cluster = chain.getLocalCluster();
+        NodeId shardMember = NodeId.ofHub(1, Keys.getHomeShard(store, chain.getShardCount()));
+        List<NodeId> leaders = List.of(chain.findLeader(shardMember), chain.findStoreLeader(store));
+        chain.sleepUntil(killTimeNs);
+        cluster.killNodes(leaders);
+        progress.accept("Killed " + leaders + ".");
+        chain.sleep(RESTART_DELAY);
+        cluster.startNodes(leaders);
+    }
+
+    private static void runCommand(String command, List<Integer> stores) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();
+        builder.environment().put("STORES", stores.stream().map(String::valueOf).collect(Collectors.joining(",")));
+        int exitCode = builder.start().onExit().join().exitValue();
+        if (exitCode != 0) {
+            throw new CommandException("'" + command + "' exited with code " + exitCode);
+        }
+    }
+}
