@@ -69,7 +69,7 @@ final class ActionEndpoints {
 
     /** The operator vouches that the receiver did not run the action, which closes any open attempt. */
     private CompletableFuture<HttpResponse> retryAction(HttpRequest request) {
-        new ObjectReader().readBody(request.getBody());
+        QueryParameters.checkEmptyBody(request);
         return changeAction(
                 request,
                 ActionProgress.newBuilder().setState(State.STATE_PENDING).setDetail("retried by an operator"));

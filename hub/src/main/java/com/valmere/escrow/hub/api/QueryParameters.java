@@ -35,6 +35,11 @@ public final class QueryParameters {
         return (int) parseInteger("store", request.getPathParameter("store"), 1, Limits.MAX_STORE_COUNT);
     }
 
+    /** Checks that the body is empty, or an object without members. */
+    public static void checkEmptyBody(HttpRequest request) {
+        new ObjectReader().readBody(request.getBody());
+    }
+
     static String getSku(HttpRequest request) {
         return checkText("sku", request.getPathParameter("sku"), Skus.MAX_LENGTH);
     }

@@ -142,6 +142,7 @@ final class StoreEndpoints {
     }
 
     private CompletableFuture<HttpResponse> openStore(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
         OpenStore.Builder open = OpenStore.newBuilder().setStore(QueryParameters.getStore(request));
         return shards.submitAll(LedgerCommand.newBuilder().setOpenStore(open)).thenCompose(results -> {
             int status =

@@ -40,6 +40,7 @@ final class AuditEndpoint {
     }
 
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
         String id = request.getPathParameter("id");
         int delayMs = (int) QueryParameters.getInteger(request, "delay_ms", 0, MAX_DELAY_MS, 0);
         CompareOptions options = CompareOptions.newBuilder()
