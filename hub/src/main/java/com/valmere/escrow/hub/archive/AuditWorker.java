@@ -69,7 +69,7 @@ final class AuditWorker {
             sessions.computeIfAbsent(request.getId(), Session::new);
         }
         Session session = sessions.get(request.getId());
-        if (session == null) {
+        if (session == null || !session.canRunStep(request)) {
             String reason = request.hasCapture() ? " is busy with other audits" : " restarted during the audit";
             return CompletableFuture.completedFuture(
                     AuditResponse.newBuilder().setError(context.id() + reason).build());
@@ -79,6 +79,12 @@ final class AuditWorker {
                 .exceptionally(failure -> AuditResponse.newBuilder()
                         .setError(context.id() + ": " + Futures.describeFailure(failure))
                         .build());
+    }
+
+    private static MergedPositions getMergedPositions(LedgerView view) {
+        MergedPositions.Builder positions = MergedPositions.newBuilder();
+        Arrays.stream(view.getMergedPositions()).forEach(positions::addPositions);
+        return positions.build();
     }
 
     private final class Session {
@@ -91,6 +97,19 @@ final class AuditWorker {
 
         Session(long id) {
             this.id = id;
+        }
+
+        /** A late duplicate of a capture can reopen a session, which then lacks the steps that the others build on. */
+        boolean canRunStep(AuditRequest request) {
+            return switch (request.getStepCase()) {
+                case SUM ->
+                    ledger != null
+                            && request.getSum()
+                                    .getShards(context.id().group() - 1)
+                                    .equals(getMergedPositions(ledger));
+                case COMPARE, READ_SUMS -> !pagesByShard.isEmpty();
+                case CAPTURE, CLOSE, STEP_NOT_SET -> true;
+            };
         }
 
         CompletableFuture<AuditResponse> runStep(AuditRequest request) {
@@ -137,10 +156,10 @@ final class AuditWorker {
             LedgerView view = ledgerCapture.get();
             if (view.getLedgerIndex() >= ledgerIndex) {
                 ledger = view;
-                MergedPositions.Builder positions = MergedPositions.newBuilder();
-                Arrays.stream(view.getMergedPositions()).forEach(positions::addPositions);
-                return CompletableFuture.completedFuture(
-                        AuditResponse.newBuilder().setMergedPositions(positions).build());
+
+                return CompletableFuture.completedFuture(AuditResponse.newBuilder()
+                        .setMergedPositions(getMergedPositions(view))
+                        .build());
             }
             view.close();
             if (remainingPollCount == 0) {
