@@ -455,6 +455,34 @@ paths:
           $ref: '#/components/responses/Problem'
           description: The number belongs to a retired store.
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/slices:
+    get:
+      tags: [hub]
+      operationId: listStoreSlices
+      summary: List the items of which a store holds a slice
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [slices]
+                properties:
+                  slices:
+                    type: array
+                    items:
+                      type: object
+                      required: [sku, held]
+                      properties:
+                        sku: {type: string}
+                        held: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/operations:
     get:
       tags: [hub]

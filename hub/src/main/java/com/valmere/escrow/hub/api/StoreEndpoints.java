@@ -42,6 +42,8 @@ final class StoreEndpoints {
             boolean isRetiring,
             boolean isRetired) {}
 
+    record Slice(String sku, long held) {}
+
     record StorePage(List<Store> stores, @Nullable Integer next) {}
 
     /** {@code gatewayHub} is null if no shard's current leader has heard from the store. */
@@ -64,6 +66,7 @@ final class StoreEndpoints {
                 "/v1/stores/{store}",
                 Access.READ,
                 request -> readStore(request).thenApply(store -> HttpResponse.ofJson(200, store)));
+        routes.add("GET", "/v1/stores/{store}/slices", Access.READ, this::listSlices);
         routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
         routes.add("GET", "/v1/links", Access.READ, _ -> listLinks());
@@ -86,6 +89,21 @@ final class StoreEndpoints {
                     200,
                     new StorePage(page, stores.size() > limit ? page.getLast().store() : null));
         });
+    }
+
+    private CompletableFuture<HttpResponse> listSlices(HttpRequest request) {
+        return readStore(request)
+                .thenCompose(store -> new Pages(shards)
+                        .readKeys(
+                                request,
+                                (query, page) -> {
+                                    query.getListStoreSlicesBuilder()
+                                            .setStore(store.store())
+                                            .setPage(page);
+                                    return query;
+                                },
+                                QueryResult::getStoreSlicesList))
+                .thenApply(page -> page.toResponse("slices", slice -> new Slice(slice.getSku(), slice.getHeld())));
     }
 
     private CompletableFuture<Store> readStore(HttpRequest request) {

@@ -129,7 +129,9 @@ final class LedgerQueries {
         listIndexes(storePage.getPage(), table.getItemCount(), index -> {
             Item item = table.getItem(index);
             if (item.getHeld(session) > 0) {
-                result.getStoreSlicesBuilder().addKeys(item.getKey()).addQuantities(item.getHeld(session));
+                result.addStoreSlicesBuilder()
+                        .setSku(shard.catalog.getLabel(item).getSku())
+                        .setHeld(item.getHeld(session));
             }
         });
     }
