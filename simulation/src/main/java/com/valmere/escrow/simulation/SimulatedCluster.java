@@ -88,6 +88,12 @@ public final class SimulatedCluster {
         }
     }
 
+    public void startNodeIfStopped(NodeId id) {
+        if (!simulator.getHost(id).isRunning()) {
+            startNode(id);
+        }
+    }
+
     /** Hands leadership over and then exits, as on SIGTERM. */
     public void stopNodeGracefully(NodeId id) {
         SimulatedHost host = simulator.getHost(id);

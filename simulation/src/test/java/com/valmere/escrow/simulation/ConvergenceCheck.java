@@ -25,8 +25,14 @@ import tools.jackson.databind.JsonNode;
  * @param hubCredits what the operator imported and adjusted
  */
 record ConvergenceCheck(
-        RunPlan plan, List<NodeId> hubNodes, ApiClient client, History history, Map<Key, Long> hubCredits) {
-    private static final long ACTION_TIMEOUT_MS = 90_000;
+        Simulator simulator,
+        RunPlan plan,
+        List<NodeId> hubNodes,
+        ApiClient client,
+        History history,
+        Map<Key, Long> hubCredits) {
+    private static final long TIMEOUT_MS = 90_000;
+    private static final long POLL_INTERVAL_MS = 1_000;
 
     /** Returns the balance that each item, account and gift card must have. */
     Map<Key, Long> computeBalances() {
@@ -51,10 +57,14 @@ record ConvergenceCheck(
         for (int hub = 1; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             checkHub(List.of(NodeId.ofHub(hub, 1)), balances);
         }
+        checkAudit();
         balances.forEach((key, balance) -> {
             if (key.kind() == Key.Kind.GIFT_CARD) {
                 JsonNode card = client.await(Request.ofWrite(
-                        ApiClient.getStoreNodes(1), "POST", "/v1/gift-cards/lookup", Map.of("code", key.name())));
+                        ApiClient.getStoreNodes(plan.storeCount()),
+                        "POST",
+                        "/v1/gift-cards/lookup",
+                        Map.of("code", key.name())));
                 P1.check(card.path("balance").asLong(-1) == balance, "%s should have %d: %s", key, balance, card);
             }
         });
@@ -99,10 +109,10 @@ record ConvergenceCheck(
     }
 
     /** Lists the external actions once none is pending, or when the outbox's longest backoff must have passed. */
-    List<JsonNode> awaitFinishedActions(Simulator simulator) {
-        long deadlineMs = simulator.getTimeMs() + ACTION_TIMEOUT_MS;
+    List<JsonNode> awaitFinishedActions() {
+        long deadlineMs = simulator.getTimeMs() + TIMEOUT_MS;
         while (true) {
-            simulator.runFor(1_000);
+            simulator.runFor(POLL_INTERVAL_MS);
             List<JsonNode> actions = listRecords("/v1/external-actions", "external_actions");
             if (simulator.getTimeMs() > deadlineMs
                     || actions.stream()
@@ -120,15 +130,31 @@ record ConvergenceCheck(
                 .toList();
     }
 
+    /** Audits that faults interrupted occupy the hubs until they time out, so an audit may have to be repeated. */
+    private void checkAudit() {
+        long deadlineMs = simulator.getTimeMs() + TIMEOUT_MS;
+        List<JsonNode> hubs;
+        do {
+            simulator.runFor(POLL_INTERVAL_MS);
+            JsonNode audit =
+                    client.await(Request.ofWrite(hubNodes, "PUT", "/v1/audits/at-" + simulator.getTimeMs(), Map.of()));
+            P1.check(simulator.getTimeMs() < deadlineMs, "no audit finishes: %s", audit);
+            hubs = audit.required("hubs").valueStream().toList();
+        } while (hubs.isEmpty() || hubs.stream().anyMatch(hub -> hub.hasNonNull("error")));
+        hubs.forEach(hub -> P1.check(hub.required("difference_count").asLong() == 0, "the audit finds %s", hub));
+    }
+
     private void checkStore(int store) {
         for (Key key : hubCredits.keySet()) {
             if (key.kind() == Key.Kind.ITEM) {
                 JsonNode record = listRecords("/v1/items/" + key.name() + "/slices", "slices")
                         .get(store - 1);
-                JsonNode item = client.await(Request.ofGet(ApiClient.getStoreNodes(store), "/v1/items/" + key.name()));
+                // A retired store does not learn of new items, and has no slice of them.
+                JsonNode item = client.awaitAnswer(
+                                Request.ofGet(ApiClient.getStoreNodes(store), "/v1/items/" + key.name()))
+                        .body();
                 S3.check(
-                        item.required("slice").asLong()
-                                == record.required("held").asLong(),
+                        item.path("slice").asLong(0) == record.required("held").asLong(),
                         "store %d has %s, and the hub has %s",
                         store,
                         item,

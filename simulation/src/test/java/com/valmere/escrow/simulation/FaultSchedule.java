@@ -6,74 +6,105 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Starts overlapping faults at random nodes. Each run uses a random subset of the kinds, which varies runs more. */
+/** Starts overlapping faults. Each schedule uses a random subset of the kinds, which makes runs differ more. */
 final class FaultSchedule {
-    private record Fault(String name, long maxDurationMs, Function<NodeId, Runnable> start) {}
+    /** The nodes that a fault may keep from doing their part in their group. */
+    private enum Scope {
+        NONE,
+        NODE,
+        GROUP,
+        CHAIN
+    }
+
+    private record FaultKind(String name, Scope scope, long maxDurationMs, Function<NodeId, Runnable> start) {}
+
+    private static final class Fault {
+        final Scope scope;
+        final NodeId node;
+        final Runnable repair;
+        long endTimeMs = Long.MAX_VALUE;
+
+        Fault(Scope scope, NodeId node, Runnable repair) {
+            this.scope = scope;
+            this.node = node;
+            this.repair = repair;
+        }
+    }
 
     private final Simulator simulator;
-    private final Supplier<NodeId> targets;
+    private final NodeFaults nodeFaults;
     private final Consumer<String> trace;
     private final RandomGenerator random;
+    private final List<FaultKind> kinds = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
-    private final List<Runnable> pendingRepairs = new ArrayList<>();
 
-    FaultSchedule(Simulator simulator, Supplier<NodeId> targets, NodeFaults nodeFaults, Consumer<String> trace) {
+    FaultSchedule(Simulator simulator, NodeFaults nodeFaults, Consumer<String> trace) {
         this.simulator = simulator;
-        this.targets = targets;
+        this.nodeFaults = nodeFaults;
         this.trace = trace;
         this.random = simulator.createRandom();
         NetworkFaults networkFaults = new NetworkFaults(simulator);
-        Fault longCut = new Fault("cut site", 35_000, networkFaults::cutSite);
-        faults.add(longCut);
-        for (Fault fault : List.of(
+        FaultKind longCut = new FaultKind("cut site", Scope.NONE, 35_000, networkFaults::cutSite);
+        kinds.add(longCut);
+        for (FaultKind kind : List.of(
                 longCut,
-                new Fault("cut site one way", 15_000, networkFaults::cutSiteOneWay),
-                new Fault("cut region", 25_000, networkFaults::cutRegion),
-                new Fault("flap site", 30_000, networkFaults::flapSite),
-                new Fault("cut from group", 10_000, networkFaults::cutFromGroup),
-                new Fault("cut group link one way", 10_000, networkFaults::cutGroupLinkOneWay),
-                new Fault("stall bulk channel", 30_000, networkFaults::stallBulkChannel),
-                new Fault("degrade links", 30_000, networkFaults::degradeLinks),
-                new Fault("hold messages", 8_000, networkFaults::holdMessages),
-                new Fault("crash", 5_000, nodeFaults::crashNode),
-                new Fault("stop gracefully", 5_000, nodeFaults::stopNodeGracefully),
-                new Fault("cut power during write", 5_000, nodeFaults::cutPowerDuringWrite),
-                new Fault("cut power of group", 3_000, nodeFaults::cutPowerOfGroup),
-                new Fault("pause", 10_000, nodeFaults::pauseNode),
-                new Fault("shift wall clock", 20_000, nodeFaults::shiftWallClock),
-                new Fault("slow disk", 15_000, nodeFaults::slowDisk),
-                new Fault("fill disk", 8_000, nodeFaults::fillDisk),
-                new Fault("wipe disk", 3_000, nodeFaults::wipeDisk),
-                new Fault("back up or restore disk", 3_000, nodeFaults::backUpOrRestoreDisk),
-                new Fault("flip bit", 3_000, nodeFaults::flipBit))) {
+                new FaultKind("cut site one way", Scope.NONE, 15_000, networkFaults::cutSiteOneWay),
+                new FaultKind("cut region", Scope.NONE, 25_000, networkFaults::cutRegion),
+                new FaultKind("flap site", Scope.NONE, 30_000, networkFaults::flapSite),
+                new FaultKind("stall bulk channel", Scope.NONE, 30_000, networkFaults::stallBulkChannel),
+                new FaultKind("hold messages", Scope.NONE, 8_000, networkFaults::holdMessages),
+                new FaultKind("degrade store links", Scope.NONE, 30_000, _ -> networkFaults.degradeLinks(false)),
+                new FaultKind("degrade all links", Scope.CHAIN, 15_000, _ -> networkFaults.degradeLinks(true)),
+                new FaultKind("cut from group", Scope.NODE, 10_000, networkFaults::cutFromGroup),
+                new FaultKind("cut group link one way", Scope.GROUP, 10_000, networkFaults::cutGroupLinkOneWay),
+                new FaultKind("cut from group one way", Scope.NODE, 15_000, networkFaults::cutFromGroupOneWay),
+                new FaultKind("crash", Scope.NODE, 5_000, nodeFaults::crashNode),
+                new FaultKind("stop gracefully", Scope.NODE, 5_000, nodeFaults::stopNodeGracefully),
+                new FaultKind("cut power during write", Scope.NODE, 5_000, nodeFaults::cutPowerDuringWrite),
+                new FaultKind("cut power of group", Scope.GROUP, 3_000, nodeFaults::cutPowerOfGroup),
+                new FaultKind("pause", Scope.NODE, 10_000, nodeFaults::pauseNode),
+                new FaultKind("shift wall clock", Scope.NONE, 20_000, nodeFaults::shiftWallClock),
+                new FaultKind("slow disk", Scope.NODE, 15_000, nodeFaults::slowDisk),
+                new FaultKind("fill disk", Scope.NODE, 8_000, nodeFaults::fillDisk),
+                new FaultKind("wipe disk", Scope.NODE, 3_000, nodeFaults::wipeDisk),
+                new FaultKind("back up or restore disk", Scope.NODE, 3_000, nodeFaults::backUpOrRestoreDisk),
+                new FaultKind("flip bit", Scope.NODE, 3_000, nodeFaults::flipBit))) {
             if (random.nextBoolean()) {
-                faults.add(fault);
+                kinds.add(kind);
             }
         }
     }
 
-    void startRandomFault() {
-        Fault fault = faults.get(random.nextInt(faults.size()));
-        NodeId node = targets.get();
-        long durationMs = random.nextLong(fault.maxDurationMs() / (random.nextBoolean() ? 1 : 10));
-        trace.accept(fault.name() + ": " + node + " for " + durationMs + " ms");
-        Runnable end = fault.start().apply(node);
-        Runnable repair = new Runnable() {
-            @Override
-            public void run() {
-                if (pendingRepairs.remove(this)) {
-                    end.run();
-                }
-            }
-        };
-        pendingRepairs.add(repair);
-        simulator.schedule(durationMs, repair);
+    void startRandomFault(NodeId node) {
+        FaultKind kind = kinds.get(random.nextInt(kinds.size()));
+        long durationMs = random.nextLong(kind.maxDurationMs() / (random.nextBoolean() ? 1 : 10));
+        trace.accept(kind.name() + ": " + node + " for " + durationMs + " ms");
+        Fault fault = new Fault(kind.scope(), node, kind.start().apply(node));
+        faults.add(fault);
+        simulator.schedule(durationMs, () -> endFault(fault));
     }
 
     void endAllFaults() {
-        List.copyOf(pendingRepairs).forEach(Runnable::run);
+        faults.forEach(this::endFault);
+    }
+
+    /** Returns whether a fault has affected {@code node} at any time from {@code timeMs} until now. */
+    boolean hasDisturbedSince(NodeId node, long timeMs) {
+        return nodeFaults.hasFaultyDisk(node)
+                || faults.stream().filter(fault -> fault.endTimeMs >= timeMs).anyMatch(fault -> switch (fault.scope) {
+                    case NONE -> false;
+                    case NODE -> fault.node.equals(node);
+                    case GROUP -> fault.node.getGroupMembers().contains(node);
+                    case CHAIN -> true;
+                });
+    }
+
+    private void endFault(Fault fault) {
+        if (fault.endTimeMs == Long.MAX_VALUE) {
+            fault.endTimeMs = simulator.getTimeMs();
+            fault.repair.run();
+        }
     }
 }

@@ -24,7 +24,7 @@ final class FaultySupplier implements HttpSender {
     private final RandomGenerator random;
     private final Map<TillOperation, String> keyByCharge = new HashMap<>();
     private final Map<String, TillOperation> executedByKey = new HashMap<>();
-    private boolean isFaulty = true;
+    private boolean isFaulty;
 
     FaultySupplier(Simulator simulator, ChainModel model, boolean deduplicates) {
         this.simulator = simulator;
@@ -33,8 +33,8 @@ final class FaultySupplier implements HttpSender {
         this.random = simulator.createRandom();
     }
 
-    void stopFaults() {
-        isFaulty = false;
+    void setFaulty(boolean isFaulty) {
+        this.isFaulty = isFaulty;
     }
 
     @Override

@@ -22,6 +22,10 @@ import tools.jackson.databind.JsonNode;
 
 /** An operator who imports, adjusts, blocks and reads at random hub nodes. */
 final class HubWorkload {
+    private static final long STAPLE_STOCK = 1_000_000;
+
+    record DemandRow(int store, String sku, long unitsPerDay) {}
+
     record ProductRow(String sku, String name, String unit, long stock) {}
 
     record AccountRow(String account, long points, int homeStore) {}
@@ -31,6 +35,7 @@ final class HubWorkload {
     /** A hub's list of a store's operations, to be checked once every operation has an outcome. */
     private record ArchiveRead(int store, JsonNode page) {}
 
+    private final Simulator simulator;
     private final RunPlan plan;
     private final List<NodeId> hubNodes;
     private final ApiClient client;
@@ -42,8 +47,10 @@ final class HubWorkload {
     private final Set<String> countedRequests = new HashSet<>();
     private final List<ArchiveRead> archiveReads = new ArrayList<>();
     private int adjustmentCount;
+    private int auditCount;
 
     HubWorkload(Simulator simulator, RunPlan plan, List<NodeId> hubNodes, ApiClient client, ChainModel model) {
+        this.simulator = simulator;
         this.plan = plan;
         this.hubNodes = hubNodes;
         this.client = client;
@@ -67,6 +74,9 @@ final class HubWorkload {
     /** Chooses the settings, and imports most keys. */
     void sendInitialRequests() {
         changeSettings();
+        ProductRow staple = new ProductRow(RunPlan.STAPLE_SKU, "staple", "each", STAPLE_STOCK);
+        hubCredits.put(Key.ofItem(staple.sku()), staple.stock());
+        sendImport("products", staple, _ -> {});
         importRows.keySet().stream().filter(_ -> random.nextInt(5) > 0).forEach(this::importRow);
     }
 
@@ -85,6 +95,12 @@ final class HubWorkload {
                         sku, "oversell_limit", Arrays.asList(null, 0, 3, 1_000).get(random.nextInt(4)));
             case 9 -> changeSettings();
             case 10, 11 -> readArchive(random.nextInt(1, plan.storeCount()));
+            case 12 -> startAudit();
+            case 13 ->
+                sendImport(
+                        "demand",
+                        new DemandRow(random.nextInt(1, plan.storeCount()), sku, random.nextLong(10_000)),
+                        _ -> {});
             default -> {
                 Consumer<JsonNode> check = model.beginItemRead(sku);
                 send(Request.ofGet(hubNodes, "/v1/items/" + sku), answer -> check.accept(answer.body()));
@@ -100,6 +116,27 @@ final class HubWorkload {
         send(Request.ofWrite(hubNodes, "PUT", "/v1/stores/" + store, Map.of()), _ -> {});
     }
 
+    void retireStore(int store) {
+        send(Request.ofWrite(hubNodes, "POST", "/v1/stores/" + store + "/retire", Map.of("force", false)), _ -> {});
+    }
+
+    void awaitRebuild(int store) {
+        client.await(Request.ofWrite(hubNodes, "POST", "/v1/stores/" + store + "/rebuild", Map.of()));
+    }
+
+    /** Runs the world until the stores have connected and hold their slices. */
+    void awaitPropagation() {
+        for (int store = 1; store < plan.storeCount(); store++) {
+            Request request = Request.ofGet(ApiClient.getStoreNodes(store), "/v1/items/" + RunPlan.STAPLE_SKU);
+            for (int attempt = 0;
+                    client.awaitAnswer(request).body().path("slice").asLong(0) == 0;
+                    attempt++) {
+                P1.check(attempt < 100, "store %d gets no slice", store);
+                simulator.runFor(100);
+            }
+        }
+    }
+
     void checkArchiveReads() {
         archiveReads.forEach(read -> model.getHistory()
                 .checkArchive(
@@ -110,8 +147,7 @@ final class HubWorkload {
 
     private void importRow(Key key) {
         Object row = importRows.get(key);
-        String target = row instanceof ProductRow ? "/v1/imports/products" : "/v1/imports/accounts";
-        send(Request.ofWrite(hubNodes, "POST", target, Map.of("rows", List.of(row))), _ -> {
+        sendImport(row instanceof ProductRow ? "products" : "accounts", row, _ -> {
             if (countedRequests.add(key.toString())) {
                 hubCredits.merge(
                         key,
@@ -122,6 +158,20 @@ final class HubWorkload {
                 }
             }
         });
+    }
+
+    private void sendImport(String subject, Object row, Consumer<Answer> listener) {
+        send(Request.ofWrite(hubNodes, "POST", "/v1/imports/" + subject, Map.of("rows", List.of(row))), listener);
+    }
+
+    /** An audit under faults may fail to finish, but must never find a difference. */
+    private void startAudit() {
+        send(
+                Request.ofWrite(hubNodes, "PUT", "/v1/audits/" + auditCount++, Map.of()),
+                answer -> answer.body()
+                        .required("hubs")
+                        .forEach(hub ->
+                                P1.check(hub.required("difference_count").asLong() == 0, "an audit finds %s", hub)));
     }
 
     private void adjustItem(String sku, long quantity) {

@@ -51,6 +51,15 @@ final class NetworkFaults {
                 ::heal;
     }
 
+    /** Drops all that a node sends to its group, or all that it receives from it. */
+    Runnable cutFromGroupOneWay(NodeId node) {
+        List<NodeId> group = node.getGroupMembers();
+        boolean isOutbound = random.nextBoolean();
+        return network.cutOneWay((sender, recipient) ->
+                group.contains(sender) && group.contains(recipient) && node.equals(isOutbound ? sender : recipient))
+                ::heal;
+    }
+
     /** Drops what a node sends to one other member of its group. */
     Runnable cutGroupLinkOneWay(NodeId node) {
         NodeId peer = node.getGroupMembers().get((node.replica() + random.nextInt(2)) % NodeId.REPLICA_COUNT);
@@ -66,8 +75,7 @@ final class NetworkFaults {
     }
 
     /** Loses, duplicates and delays messages on every link, or on every link between a store and a hub. */
-    Runnable degradeLinks(NodeId node) {
-        boolean isEveryLink = node.role() == NodeId.Role.HUB;
+    Runnable degradeLinks(boolean isEveryLink) {
         double probability = random.nextDouble(isEveryLink ? 0.08 : 0.35);
         long maxDelayMs = random.nextBoolean() ? 300 : 10_000;
         network.setConditions((sender, recipient) -> {

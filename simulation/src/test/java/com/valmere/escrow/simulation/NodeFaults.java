@@ -47,12 +47,12 @@ final class NodeFaults {
 
     Runnable crashNode(NodeId node) {
         simulator.getHost(node).crash();
-        return () -> startIfStopped(node);
+        return () -> cluster.startNodeIfStopped(node);
     }
 
     Runnable stopNodeGracefully(NodeId node) {
         cluster.stopNodeGracefully(node);
-        return () -> startIfStopped(node);
+        return () -> cluster.startNodeIfStopped(node);
     }
 
     Runnable cutPowerDuringWrite(NodeId node) {
@@ -60,13 +60,13 @@ final class NodeFaults {
         host.losePowerAtDiskOperation(random.nextInt(1, 60));
         return () -> {
             host.losePowerAtDiskOperation(0);
-            startIfStopped(node);
+            cluster.startNodeIfStopped(node);
         };
     }
 
     Runnable cutPowerOfGroup(NodeId node) {
         node.getGroupMembers().forEach(member -> simulator.getHost(member).losePower());
-        return () -> node.getGroupMembers().forEach(this::startIfStopped);
+        return () -> node.getGroupMembers().forEach(cluster::startNodeIfStopped);
     }
 
     Runnable pauseNode(NodeId node) {
@@ -130,9 +130,13 @@ final class NodeFaults {
         });
     }
 
-    void startIfStopped(NodeId node) {
-        if (!simulator.getHost(node).isRunning()) {
-            cluster.startNode(node);
+    /** Destroys all three disks of a store, and its backups. The nodes stay down. */
+    void destroyStore(int store) {
+        for (NodeId node : ApiClient.getStoreNodes(store)) {
+            simulator.getHost(node).losePower();
+            simulator.getHost(node).wipeDisk();
+            backups.remove(node);
+            corruptNodes.remove(node);
         }
     }
 
@@ -151,6 +155,6 @@ final class NodeFaults {
         if (!hasFaultyDisk(halt.getNode())) {
             throw halt;
         }
-        simulator.schedule(RESTART_DELAY_MS, () -> startIfStopped(halt.getNode()));
+        simulator.schedule(RESTART_DELAY_MS, () -> cluster.startNodeIfStopped(halt.getNode()));
     }
 }

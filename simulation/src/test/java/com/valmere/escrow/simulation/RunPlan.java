@@ -22,15 +22,41 @@ record RunPlan(
         boolean earnsPoints,
         boolean supplierDeduplicates,
         boolean opensLastStoreLate,
+        boolean retiresFirstStore,
+        Interlude interlude,
         StoreSettings storeSettings,
         int snapshotIntervalEntries,
         int meanRequestGapMs,
         int meanFaultGapMs) {
     static final long FAULT_PHASE_MS = 60_000;
 
+    /** An item of which every store always holds enough, as a GTIN. Only the availability probe sells it. */
+    static final String STAPLE_SKU = "4006381333931";
+
+    /** What happens between a first round of faults and a second one. */
+    enum Interlude {
+        NO_SECOND_ROUND,
+        /** Every wall clock advances past the retention of outcomes. */
+        OUTCOMES_EXPIRE,
+        /** The last store loses all three disks, and is rebuilt from the hubs. */
+        STORE_IS_REBUILT
+    }
+
+    private static final List<Interlude> INTERLUDES = List.of(
+            Interlude.NO_SECOND_ROUND,
+            Interlude.NO_SECOND_ROUND,
+            Interlude.NO_SECOND_ROUND,
+            Interlude.OUTCOMES_EXPIRE,
+            Interlude.STORE_IS_REBUILT);
+
     /** No quantity may depend on a timer, so runs also use short ones, and a lease that outlasts the session. */
     private static final List<Timeouts> TIMEOUTS = List.of(
             Timeouts.DEFAULT, new Timeouts(200, 900, 1_500, 1_000, 1_000), new Timeouts(300, 4_000, 1_500, 100, 1_000));
+
+    /** Returns the first of the stores that are open at the end of the run. */
+    int getFirstLastingStore() {
+        return retiresFirstStore ? 2 : 1;
+    }
 
     static RunPlan draw(long seed) {
         RandomGenerator random = new SplittableRandom(seed).split();
@@ -47,6 +73,8 @@ record RunPlan(
                 random.nextInt(3) > 0,
                 random.nextInt(4) > 0,
                 random.nextInt(4) == 0,
+                random.nextInt(6) == 0,
+                INTERLUDES.get(random.nextInt(INTERLUDES.size())),
                 random.nextInt(4) == 0 ? StoreSettings.DEFAULT : StoreSettings.SMALL,
                 random.nextInt(15, 300),
                 random.nextInt(20, 200),

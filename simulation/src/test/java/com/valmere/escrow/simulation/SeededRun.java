@@ -1,7 +1,6 @@
 package com.valmere.escrow.simulation;
 
 import static com.valmere.escrow.simulation.model.Promise.P2;
-import static com.valmere.escrow.simulation.model.Promise.P5;
 import static com.valmere.escrow.simulation.model.Promise.S3;
 
 import com.valmere.escrow.hub.HubSettings;
@@ -15,7 +14,7 @@ import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.net.URI;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,8 +23,9 @@ import java.util.random.RandomGenerator;
 /** One run of the whole chain: load and faults, then a calm phase that must converge. The seed decides everything. */
 public final class SeededRun {
     private static final boolean IS_TRACING = Boolean.getBoolean("simulation.trace");
-    private static final long RECOVERY_LIMIT_MS = 60_000;
-    private static final long CONVERGENCE_POLL_INTERVAL_MS = 3_000;
+    private static final long EXPIRY_CLOCK_SHIFT_MS = Duration.ofDays(11).toMillis();
+    private static final long EPOCHS_PER_REBUILD = 1_000_000_000;
+    private static final int MEAN_PROBE_GAP_MS = 1_000;
     private static final int MEAN_HUB_REQUEST_GAP_MS = 700;
 
     /** @param digest a hash of every message and its time */
@@ -70,7 +70,8 @@ public final class SeededRun {
                 .toList();
         tills = new TillWorkload(simulator, plan, client, model);
         operator = new HubWorkload(simulator, plan, hubNodes, client, model);
-        convergence = new ConvergenceCheck(plan, hubNodes, client, model.getHistory(), operator.getHubCredits());
+        convergence =
+                new ConvergenceCheck(simulator, plan, hubNodes, client, model.getHistory(), operator.getHubCredits());
         simulator.getNetwork().addFilter((sender, recipient, _, payload) -> {
             digest = digest * 31 + Objects.hash(simulator.getTimeUs(), sender, recipient, payload);
             return true;
@@ -81,36 +82,75 @@ public final class SeededRun {
     public static Summary runSeed(long seed) {
         SeededRun run = new SeededRun(seed);
         try {
-            run.startChain();
-            run.runFaultPhase();
-            run.runCalmPhase();
-            run.sellEverything();
+            run.runAllPhases();
             return run.summarize();
         } catch (AssertionError | IOException | RuntimeException e) {
             throw new AssertionError("seed " + seed + " at " + run.simulator.getTimeMs() + " ms: " + e.getMessage(), e);
         }
     }
 
-    private void startChain() throws IOException {
+    private void runAllPhases() throws IOException {
         trace(plan.toString());
-        for (NodeId id : cluster.getNodeIds()) {
+        formatAndStartNodes(cluster.getNodeIds());
+        operator.sendInitialRequests();
+        simulator.runUntil(() -> client.getOpenRequests().isEmpty());
+        operator.awaitPropagation();
+        simulator.schedule(random.nextLong(RunPlan.FAULT_PHASE_MS / 2), () -> operator.openStore(plan.storeCount()));
+        if (plan.interlude() != RunPlan.Interlude.NO_SECOND_ROUND) {
+            runRound();
+            runInterlude();
+        }
+        if (plan.retiresFirstStore()) {
+            simulator.schedule(random.nextLong(RunPlan.FAULT_PHASE_MS), () -> operator.retireStore(1));
+        }
+        runRound();
+        sellEverything();
+    }
+
+    private void formatAndStartNodes(List<NodeId> nodes) throws IOException {
+        for (NodeId id : nodes) {
             RaftReplicaFactory.formatDisk(simulator.getHost(id).getDisk(), id);
             cluster.startNode(id);
         }
-        operator.sendInitialRequests();
-        simulator.runUntil(() -> client.getOpenRequests().isEmpty());
     }
 
-    private void runFaultPhase() {
-        FaultSchedule faults = new FaultSchedule(simulator, this::pickFaultTarget, nodeFaults, this::trace);
-        scheduleArrivals(plan.meanFaultGapMs(), faults::startRandomFault);
+    private void runRound() {
+        FaultSchedule faults = new FaultSchedule(simulator, nodeFaults, this::trace);
+        AvailabilityProbe probe = new AvailabilityProbe(simulator, cluster, faults, tills);
+        scheduleArrivals(plan.meanFaultGapMs(), () -> faults.startRandomFault(pickFaultTarget()));
         scheduleArrivals(plan.meanRequestGapMs(), tills::sendRandomRequest);
         scheduleArrivals(MEAN_HUB_REQUEST_GAP_MS, operator::sendRandomRequest);
-        simulator.schedule(random.nextLong(RunPlan.FAULT_PHASE_MS / 2), () -> operator.openStore(plan.storeCount()));
+        // The last store may lack its slices, because it opens late or is rebuilt.
+        for (int store = plan.getFirstLastingStore(); store < plan.storeCount(); store++) {
+            List<NodeId> nodes = ApiClient.getStoreNodes(store);
+            scheduleArrivals(MEAN_PROBE_GAP_MS, () -> probe.probeNode(nodes.get(random.nextInt(nodes.size()))));
+        }
+        supplier.setFaulty(true);
         simulator.runFor(RunPlan.FAULT_PHASE_MS);
+
         trace("all faults end");
         faults.endAllFaults();
-        supplier.stopFaults();
+        supplier.setFaulty(false);
+        new CalmPhase(simulator, cluster, client, convergence).awaitRecovery();
+        convergence.checkChain();
+        operator.checkArchiveReads();
+        model.checkCompleteHistory();
+        supplier.checkActions(convergence.awaitFinishedActions());
+    }
+
+    private void runInterlude() throws IOException {
+        trace(plan.interlude().toString());
+        tills.forgetRecentSales();
+        if (plan.interlude() == RunPlan.Interlude.OUTCOMES_EXPIRE) {
+            tills.allowExpiryOfOutcomes();
+            cluster.getNodeIds().forEach(id -> simulator.getHost(id).shiftWallClock(EXPIRY_CLOCK_SHIFT_MS));
+        } else {
+            tills.forgetOperationsOf(plan.storeCount());
+            nodeFaults.destroyStore(plan.storeCount());
+            simulator.runFor(3 * plan.timeouts().sessionTimeoutMs());
+            operator.awaitRebuild(plan.storeCount());
+            formatAndStartNodes(ApiClient.getStoreNodes(plan.storeCount()));
+        }
     }
 
     /** Prefers stores, because a chain whose hubs are mostly down does little, and prefers leaders. */
@@ -128,30 +168,6 @@ public final class SeededRun {
         }
     }
 
-    /** Waits, within P5's limit, until the chain says that it has recovered. From then on every read must be right. */
-    private void runCalmPhase() {
-        long deadlineMs = simulator.getTimeMs() + RECOVERY_LIMIT_MS;
-        List<String> unfinishedWork;
-        do {
-            // A graceful stop may finish after its fault has ended.
-            cluster.getNodeIds().forEach(nodeFaults::startIfStopped);
-            simulator.runFor(CONVERGENCE_POLL_INTERVAL_MS);
-            unfinishedWork = listUnfinishedWork();
-            P5.check(simulator.getTimeMs() <= deadlineMs, "recovery takes over 60 s; unfinished: %s", unfinishedWork);
-        } while (!unfinishedWork.isEmpty());
-        convergence.checkChain();
-        operator.checkArchiveReads();
-        model.checkCompleteHistory();
-        supplier.checkActions(convergence.awaitFinishedActions(simulator));
-    }
-
-    private List<String> listUnfinishedWork() {
-        List<String> work = new ArrayList<>();
-        client.getOpenRequests().stream().limit(3).forEach(request -> work.add(request + " has no answer"));
-        cluster.getNodeIds().stream().filter(id -> !cluster.isReady(id)).forEach(id -> work.add(id + " is not ready"));
-        return work.isEmpty() ? convergence.listUnfinishedWork() : work;
-    }
-
     /** Checks that nothing is stranded: one store can spend each key's whole balance, and then no store can spend more. */
     private void sellEverything() {
         Map<Key, Long> balances = convergence.computeBalances();
@@ -161,12 +177,16 @@ public final class SeededRun {
         simulator.runUntil(() -> client.getOpenRequests().isEmpty());
         balances.forEach((key, balance) -> {
             if (balance > 0) {
-                TillOperation sale = tills.awaitSale(1 + random.nextInt(plan.storeCount()), key, balance);
+                TillOperation sale = tills.awaitSale(pickLastingStore(), key, balance);
                 S3.check(sale.isAccepted(), "the chain has %d of %s: %s", balance, key, sale);
             }
-            TillOperation excess = tills.awaitSale(1 + random.nextInt(plan.storeCount()), key, 1);
+            TillOperation excess = tills.awaitSale(pickLastingStore(), key, 1);
             P2.check(excess.isRefused(), "the chain has nothing left of %s: %s", key, excess);
         });
+    }
+
+    private int pickLastingStore() {
+        return random.nextInt(plan.getFirstLastingStore(), plan.storeCount() + 1);
     }
 
     private Summary summarize() {
@@ -178,7 +198,7 @@ public final class SeededRun {
                 model.getHistory().findOperations(TillOperation::isAccepted).size(),
                 steps.stream()
                         .flatMap(step -> step.sessions().stream())
-                        .mapToLong(session -> session.getEpoch())
+                        .mapToLong(session -> session.getEpoch() % EPOCHS_PER_REBUILD)
                         .sum(),
                 steps.stream().mapToInt(step -> step.compensations().size()).sum());
     }

@@ -2,6 +2,8 @@ package com.valmere.escrow.simulation;
 
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulation.model.Key;
@@ -29,7 +31,11 @@ final class TillWorkload {
     private final List<OperationKind> typeMix = new ArrayList<>();
     private final List<TillOperation> sales = new ArrayList<>();
     private final List<String> giftCardCodes = new ArrayList<>();
+    private final List<TillOperation> sent = new ArrayList<>();
     private long nextSequence;
+
+    /** The outcomes of lower sequences may have expired. */
+    private long firstRetainedSequence;
 
     TillWorkload(Simulator simulator, RunPlan plan, ApiClient client, ChainModel model) {
         this.simulator = simulator;
@@ -46,8 +52,9 @@ final class TillWorkload {
 
     void sendRandomRequest() {
         int store = 1 + random.nextInt(plan.storeCount());
-        List<TillOperation> sent = model.getHistory().getOperations();
-        switch (sent.isEmpty() ? -1 : random.nextInt(25)) {
+        switch (sent.isEmpty() ? -1 : random.nextInt(28)) {
+            case 4, 5 -> readOutcome(pick(sent));
+            case 6 -> readLastSequence(pick(sent));
             case 0, 1 -> sendRequest(pick(sent));
             case 2 -> sendConflictingRequest(pick(sent));
             case 3 ->
@@ -77,8 +84,63 @@ final class TillWorkload {
         return sale;
     }
 
+    /** Sells one unit of the staple item at one node. */
+    TillOperation sendStapleSale(NodeId node) {
+        TillOperation sale = createOperation(node.group(), OperationKind.SALE);
+        addLine(sale, RunPlan.STAPLE_SKU, -1);
+        model.getHistory().recordRequest(sale);
+        client.send(
+                Request.ofWrite(List.of(node), "POST", sale.type.path, sale.body),
+                answer -> model.recordOutcome(sale, answer.status(), answer.body()));
+        return sale;
+    }
+
+    /** No later void or return names an earlier sale. */
+    void forgetRecentSales() {
+        sales.clear();
+    }
+
+    void forgetOperationsOf(int store) {
+        sent.removeIf(operation -> operation.store == store);
+    }
+
+    void allowExpiryOfOutcomes() {
+        firstRetainedSequence = nextSequence;
+    }
+
+    private boolean mayHaveExpired(TillOperation operation, Answer answer) {
+        return operation.sequence < firstRetainedSequence && (answer.status() == 410 || answer.status() == 404);
+    }
+
+    private void readOutcome(TillOperation operation) {
+        if (operation.isAccepted()) {
+            String target = "/v1/operations/" + operation.till + "/" + operation.sequence;
+            client.send(
+                    Request.ofGet(ApiClient.getStoreNodes(operation.store), target),
+                    answer -> P1.check(
+                            mayHaveExpired(operation, answer)
+                                    || answer.body().path("position").asLong(0) == operation.getPosition(),
+                            "a read of %s got %s",
+                            operation,
+                            answer));
+        }
+    }
+
+    private void readLastSequence(TillOperation operation) {
+        if (operation.hasOutcome()) {
+            client.send(
+                    Request.ofGet(ApiClient.getStoreNodes(operation.store), "/v1/tills/" + operation.till),
+                    answer -> P1.check(
+                            answer.body().path("last_sequence").asLong(-1) >= operation.sequence,
+                            "the till of %s got %s",
+                            operation,
+                            answer));
+        }
+    }
+
     private void sendOperation(TillOperation operation) {
         model.getHistory().recordRequest(operation);
+        sent.add(operation);
         if (operation.type == OperationKind.SALE) {
             sales.add(operation);
         }
@@ -88,6 +150,9 @@ final class TillWorkload {
 
     private void sendRequest(TillOperation operation) {
         client.send(createRequest(operation, operation.body), answer -> {
+            if (mayHaveExpired(operation, answer)) {
+                return;
+            }
             boolean isFirstAnswer = !operation.hasOutcome();
             model.recordOutcome(operation, answer.status(), answer.body());
             if (isFirstAnswer && operation.type == OperationKind.GIFT_CARD_ISSUE && operation.isAccepted()) {
@@ -102,7 +167,11 @@ final class TillWorkload {
             body.put("reference", "another request");
             client.send(
                     createRequest(operation, body),
-                    answer -> P1.check(answer.status() == 422, "another body for %s got %s", operation, answer));
+                    answer -> P1.check(
+                            answer.status() == 422 || mayHaveExpired(operation, answer),
+                            "another body for %s got %s",
+                            operation,
+                            answer));
         }
     }
 

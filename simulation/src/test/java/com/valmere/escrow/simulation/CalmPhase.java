@@ -1,0 +1,35 @@
+package com.valmere.escrow.simulation;
+
+import static com.valmere.escrow.simulation.model.Promise.P5;
+
+import com.valmere.escrow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Waits, within P5's limit, until a chain without faults says that it has recovered. */
+record CalmPhase(Simulator simulator, SimulatedCluster cluster, ApiClient client, ConvergenceCheck convergence) {
+    private static final long RECOVERY_LIMIT_MS = 60_000;
+    private static final long POLL_INTERVAL_MS = 3_000;
+    private static final int MAX_LISTED_REQUEST_COUNT = 3;
+
+    void awaitRecovery() {
+        long deadlineMs = simulator.getTimeMs() + RECOVERY_LIMIT_MS;
+        List<String> unfinishedWork;
+        do {
+            // A graceful stop may finish after its fault has ended.
+            cluster.getNodeIds().forEach(cluster::startNodeIfStopped);
+            simulator.runFor(POLL_INTERVAL_MS);
+            unfinishedWork = listUnfinishedWork();
+            P5.check(simulator.getTimeMs() <= deadlineMs, "recovery takes over 60 s; unfinished: %s", unfinishedWork);
+        } while (!unfinishedWork.isEmpty());
+    }
+
+    private List<String> listUnfinishedWork() {
+        List<String> work = new ArrayList<>();
+        cluster.getNodeIds().stream().filter(id -> !cluster.isReady(id)).forEach(id -> work.add(id + " is not ready"));
+        client.getOpenRequests().stream()
+                .limit(MAX_LISTED_REQUEST_COUNT)
+                .forEach(request -> work.add(request + " has no answer"));
+        return work.isEmpty() ? convergence.listUnfinishedWork() : work;
+    }
+}
