@@ -1,0 +1,11 @@
+package com.valmere.escrow.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An account's points or a gift card's funds, as one store sees them.
+ *
+ * @param balance the chain-wide balance; null while the store is partitioned
+ * @param slice what the store could spend if it were cut off now
+ */
+public record Balance(@Nullable Long balance, long slice, Mode mode) {}

@@ -1,0 +1,52 @@
+package com.valmere.escrow.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a till knows about a write. Only {@link Unknown} can change when the request is sent again. */
+public sealed interface Result {
+    /**
+     * Applied, and durable on two of the store's three nodes.
+     *
+     * @param position the operation's index in the store's history
+     * @param giftCardCode the code of the card that a gift-card issue created
+     */
+    record Accepted(
+            int store,
+            long position,
+            Instant recordedAt,
+            Mode mode,
+            @JsonProperty("code") @Nullable String giftCardCode)
+            implements Result {
+        /** Omits the code, which is as good as money. */
+        @Override
+        public String toString() {
+            return "Accepted[store=" + store + ", position=" + position + ", mode=" + mode + "]";
+        }
+    }
+
+    /**
+     * Not applied, and never will be under this identity.
+     *
+     * @param code a stable reason, such as {@code insufficient_stock}
+     * @param shortLines for {@code insufficient_stock}, the items that were short
+     */
+    record Refused(
+            String code,
+            String detail,
+            Mode mode,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<ShortLine> shortLines) implements Result {}
+
+    /** The store no longer has the outcome, and did not apply the request now. The hubs have its record. */
+    record Expired() implements Result {}
+
+    /** The request may or may not have been applied. Send it again with the same identity, or void a sale. */
+    record Unknown(String reason) implements Result {}
+
+    /** {@code available} is what the store could obtain. */
+    record ShortLine(String sku, long requested, long available) {}
+}

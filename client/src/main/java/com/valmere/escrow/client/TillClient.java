@@ -1,0 +1,174 @@
+package com.valmere.escrow.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A till's client of one store. Every call fails over between the store's nodes, and repeats a request only in its
+ * original form, so that it is applied at most once. Thread-safe; calls block for at most the timeout.
+ */
+public final class TillClient {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .build();
+
+    private final StoreNodes nodes;
+
+    /**
+     * @param httpClient stays the caller's to close; for HTTPS it must trust the deployment's {@code ca.pem}
+     * @param nodeUrls the base URLs of the store's three nodes
+     */
+    public TillClient(HttpClient httpClient, List<URI> nodeUrls, String tillToken, Duration timeout) {
+        nodes = new StoreNodes(httpClient, nodeUrls, tillToken, timeout);
+    }
+
+    public Result submit(Identity identity, Operation operation) {
+        return submit(new Request(identity, operation));
+    }
+
+    /**
+     * Sends a write. Sending an equal request again, from any process, returns the first outcome for 7 days.
+     *
+     * @throws StoreException if the store rejects the request as invalid, unauthorized, or in conflict with an earlier
+     *     one of this identity
+     */
+    public Result submit(Request request) {
+        StoreNodes.Exchange exchange = nodes.exchange(getPath(request.operation()), encodeRequest(request));
+        HttpResponse<byte[]> response = exchange.response();
+        // A token may be revoked between attempts, so its rejection says nothing about an earlier attempt.
+        if (response == null || (exchange.lastFailure() != null && isAccessDenied(response))) {
+            return new Result.Unknown(String.valueOf(exchange.lastFailure()));
+        }
+        try {
+            return switch (response.statusCode()) {
+                case 201, 202 -> MAPPER.readValue(response.body(), Result.Accepted.class);
+                case 409 -> MAPPER.readValue(response.body(), Result.Refused.class);
+                case 410 -> new Result.Expired();
+                default -> throw createException(response);
+            };
+        } catch (JacksonException _) {
+            return new Result.Unknown("the body of a response with status " + response.statusCode() + " is unreadable");
+        }
+    }
+
+    /** Returns the recorded outcome. Empty does not mean refused: a request in flight may still be applied. */
+    public Optional<Result> findOutcome(Identity identity) {
+        HttpResponse<byte[]> response =
+                requireResponse("/v1/operations/" + encodeSegment(identity.till()) + "/" + identity.sequence(), null);
+        if (response.statusCode() == 410) {
+            return Optional.of(new Result.Expired());
+        }
+        return parseBody(response)
+                .map(body -> body.has("position")
+                        ? MAPPER.treeToValue(body, Result.Accepted.class)
+                        : MAPPER.treeToValue(body, Result.Refused.class));
+    }
+
+    /** Returns the highest sequence that the store has recorded for {@code till}. */
+    public Optional<Long> findLastSequence(String till) {
+        return parseBody(requireResponse("/v1/tills/" + encodeSegment(till), null))
+                .filter(body -> body.hasNonNull("last_sequence"))
+                .map(body -> body.get("last_sequence").longValue());
+    }
+
+    /** Returns what the store may sell of an item without a borrow, or empty if it has no such item. */
+    public Optional<Long> findItemSlice(String sku) {
+        return parseBody(requireResponse("/v1/items/" + encodeSegment(sku), null))
+                .map(body -> body.required("slice").longValue());
+    }
+
+    public Optional<Balance> findAccount(String account) {
+        return findBalance("/v1/accounts/" + encodeSegment(account), null);
+    }
+
+    public Optional<Balance> findGiftCard(String code) {
+        return findBalance("/v1/gift-cards/lookup", MAPPER.writeValueAsBytes(Map.of("code", code)));
+    }
+
+    /** Tells the store about the basket so far, so that any borrow is over before payment. Never blocks or fails. */
+    public void prefetchLines(List<Line> lines) {
+        nodes.sendHint("/v1/prefetch", MAPPER.writeValueAsBytes(Map.of("lines", lines)));
+    }
+
+    /** Tells the store that points of {@code account} may be redeemed soon. Never blocks or fails. */
+    public void prefetchAccount(String account) {
+        nodes.sendHint("/v1/prefetch", MAPPER.writeValueAsBytes(Map.of("account", account)));
+    }
+
+    private Optional<Balance> findBalance(String path, byte @Nullable [] body) {
+        return parseBody(requireResponse(path, body)).map(balance -> MAPPER.treeToValue(balance, Balance.class));
+    }
+
+    private HttpResponse<byte[]> requireResponse(String path, byte @Nullable [] body) {
+        StoreNodes.Exchange exchange = nodes.exchange(path, body);
+        if (exchange.response() == null) {
+            throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(exchange.lastFailure()));
+        }
+        return exchange.response();
+    }
+
+    private static Optional<JsonNode> parseBody(HttpResponse<byte[]> response) {
+        return switch (response.statusCode()) {
+            case 200 -> Optional.of(MAPPER.readTree(response.body()));
+            case 404 -> Optional.empty();
+            default -> throw createException(response);
+        };
+    }
+
+    private static boolean isAccessDenied(HttpResponse<byte[]> response) {
+        return response.statusCode() == 401 || response.statusCode() == 403;
+    }
+
+    private static StoreException createException(HttpResponse<byte[]> response) {
+        JsonNode problem = MAPPER.readTree(response.body());
+        return new StoreException(
+                problem.path("code").stringValue("status_" + response.statusCode()),
+                problem.path("detail").stringValue(""));
+    }
+
+    private static byte[] encodeRequest(Request request) {
+        ObjectNode body = MAPPER.valueToTree(request.identity());
+        body.setAll(MAPPER.<ObjectNode>valueToTree(request.operation()));
+        if (request.reference() != null) {
+            body.put("reference", request.reference());
+        }
+        if (request.businessDate() != null) {
+            body.put("business_date", request.businessDate());
+        }
+        return MAPPER.writeValueAsBytes(body);
+    }
+
+    private static String getPath(Operation operation) {
+        return switch (operation) {
+            case Operation.Sale _ -> "/v1/sales";
+            case Operation.VoidSale _ -> "/v1/voids";
+            case Operation.Return _ -> "/v1/returns";
+            case Operation.Delivery _ -> "/v1/deliveries";
+            case Operation.WriteOff _ -> "/v1/write-offs";
+            case Operation.AccountSignup _ -> "/v1/accounts";
+            case Operation.GiftCardIssue _ -> "/v1/gift-cards";
+            case Operation.SupplierCharge _ -> "/v1/supplier-charges";
+        };
+    }
+
+    private static String encodeSegment(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

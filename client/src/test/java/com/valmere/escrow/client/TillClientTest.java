@@ -1,0 +1,125 @@
+package com.valmere.escrow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the client against stand-in nodes that fail in chosen ways. */
+class TillClientTest {
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+    private static final Identity IDENTITY = new Identity("7", 3);
+    private static final Operation SALE = Operation.Sale.of(List.of(new Line("milk", 2)));
+    private static final Result ACCEPTED = new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, null);
+    private static final HttpHandler ACCEPT = createHandler(201, """
+            {"store":1,"position":9,"recorded_at":"1970-01-01T00:00:00Z","mode":"connected","added_later":true}""");
+    private static final HttpHandler STAY_SILENT = _ -> {};
+    private static final HttpHandler DROP_CONNECTION = exchange -> exchange.close();
+
+    private final HttpClient httpClient = HttpClient.newHttpClient();
+    private final List<HttpServer> servers = new ArrayList<>();
+    private final List<String> receivedBodies = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stopServers() {
+        httpClient.shutdownNow();
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void sameBodyGoesToEachNodeUntilOneAnswers() throws IOException {
+        TillClient client = createClient(
+                LONG_TIMEOUT, DROP_CONNECTION, createHandler(503, "{}"), createHandler(429, "{}"), STAY_SILENT, ACCEPT);
+
+        assertThat(client.submit(IDENTITY, SALE)).isEqualTo(ACCEPTED);
+        assertThat(receivedBodies).hasSizeGreaterThanOrEqualTo(4).containsOnly("""
+                {"till":"7","sequence":3,"lines":[{"sku":"milk","quantity":2}],"earn_points":0,"redeem_points":0}""");
+    }
+
+    @Test
+    void timeoutIsAnUnknownOutcomeOfAWriteAndAFailureOfARead() throws IOException {
+        TillClient client = createClient(Duration.ofMillis(300), STAY_SILENT, createHandler(503, "{}"));
+
+        assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
+        assertThatThrownBy(() -> client.findOutcome(IDENTITY)).hasMessageStartingWith(StoreException.UNAVAILABLE);
+    }
+
+    @Test
+    void deniedAccessAfterALostReplyIsAnUnknownOutcome() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(401, "{}"));
+
+        assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
+    }
+
+    @Test
+    void truncatedReceiptIsAnUnknownOutcome() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, createHandler(201, "{\"store\":"));
+
+        assertThat(client.submit(IDENTITY, SALE)).isInstanceOf(Result.Unknown.class);
+    }
+
+    @Test
+    void interruptEndsTheWaitAndStaysSet() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, STAY_SILENT);
+
+        Thread.currentThread().interrupt();
+        Result result = client.submit(IDENTITY, SALE);
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(result).isInstanceOf(Result.Unknown.class);
+    }
+
+    @Test
+    void expiredIdentityIsNotAnError() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, createHandler(410, "{}"));
+
+        assertThat(client.submit(IDENTITY, SALE)).isEqualTo(new Result.Expired());
+        assertThat(client.findOutcome(IDENTITY)).contains(new Result.Expired());
+    }
+
+    @Test
+    void giftCardCodesStayOutOfLogs() {
+        assertThat(Operation.Sale.of(List.of()).withGiftCard("SECRET", 5).toString())
+                .doesNotContain("SECRET");
+        assertThat(new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, "SECRET").toString())
+                .doesNotContain("SECRET");
+    }
+
+    private TillClient createClient(Duration timeout, HttpHandler... nodes) throws IOException {
+        List<URI> urls = new ArrayList<>();
+        for (HttpHandler node : nodes) {
+            HttpServer server = HttpServer.create(
+                    new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                        receivedBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                        node.handle(exchange);
+                    });
+            server.start();
+            servers.add(server);
+            urls.add(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+        }
+        return new TillClient(httpClient, urls, "token", timeout);
+    }
+
+    private static HttpHandler createHandler(int status, String body) {
+        return exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(status, body.length());
+                exchange.getResponseBody().write(body.getBytes(UTF_8));
+            }
+        };
+    }
+}
