@@ -1,9 +1,10 @@
 package com.valmere.escrow.bench.chain;
 
 import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.runtime.NodeId;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,10 +54,21 @@ public final class HubApi {
         return elements;
     }
 
+    /** Returns what each store holds of an item, with 0 as the default. */
+    public Int2LongMap readSlices(String sku) {
+        Int2LongMap slices = new Int2LongOpenHashMap();
+        for (JsonNode slice : execute(Call.ofGet("/v1/items/" + ApiClient.encodePathSegment(sku) + "/slices"))
+                .required("slices")) {
+            slices.put(
+                    slice.required("store").intValue(), slice.required("held").longValue());
+        }
+        return slices;
+    }
+
     /** Passes the elements that follow {@code after} to {@code consumer}, in order, on some client's thread. */
     public CompletableFuture<Void> scanList(
             String path, String listName, @Nullable String after, Consumer<JsonNode> consumer) {
-        String query = after == null ? "" : "&after=" + URLEncoder.encode(after, StandardCharsets.UTF_8);
+        String query = after == null ? "" : "&after=" + ApiClient.encodePathSegment(after);
         return send(Call.ofGet(path + "?limit=" + PAGE_SIZE + query)).thenCompose(page -> {
             page.required(listName).forEach(consumer);
             return page.hasNonNull("next")
@@ -91,12 +103,13 @@ public final class HubApi {
 
     /** Polls {@code condition}, and returns false if it is still false after {@code timeout}. */
     public boolean waitUntil(Duration timeout, BooleanSupplier condition) {
-        long deadlineNs = chain.getTimeNs() + timeout.toNanos();
+        long startNs = chain.getTimeNs();
         while (!condition.getAsBoolean()) {
-            if (chain.getTimeNs() > deadlineNs) {
+            long elapsedNs = chain.getTimeNs() - startNs;
+            if (elapsedNs > timeout.toNanos()) {
                 return false;
             }
-            chain.sleep(POLL_INTERVAL);
+            chain.sleep(POLL_INTERVAL.plusNanos(elapsedNs / 50));
         }
         return true;
     }

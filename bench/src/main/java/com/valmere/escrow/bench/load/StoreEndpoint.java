@@ -82,20 +82,32 @@ public final class StoreEndpoint implements Endpoint {
 
     private void probeLeaderRepeatedly() {
         if (!isClosed) {
-            probeLeader();
+            probeNode(preferredReplica).thenAccept(isLeader -> {
+                if (!isLeader) {
+                    probeLeader();
+                }
+            });
             client.schedule(LEADER_PROBE_INTERVAL.toNanos(), this::probeLeaderRepeatedly);
         }
     }
 
-    /** Asks all three nodes, which also keeps a connection to each open for a failover. */
     private void probeLeader() {
-        for (NodeId node : NodeId.ofStore(store, 1).getGroupMembers()) {
-            client.send(node, STATUS).thenAccept(reply -> {
-                if (reply.isSuccess() && reply.parseBody().path("is_leader").asBoolean(false)) {
-                    preferredReplica = node.replica();
-                }
-            });
+        for (int replica = 1; replica <= NodeId.REPLICA_COUNT; replica++) {
+            probeNode(replica);
         }
+    }
+
+    /** Asks whether {@code replica} leads, and prefers it if so. */
+    private CompletableFuture<Boolean> probeNode(int replica) {
+        return client.send(NodeId.ofStore(store, replica), STATUS).handle((reply, _) -> {
+            boolean isLeader = reply != null
+                    && reply.isSuccess()
+                    && reply.parseBody().path("is_leader").asBoolean(false);
+            if (isLeader) {
+                preferredReplica = replica;
+            }
+            return isLeader;
+        });
     }
 
     private static int getNextReplica(int replica) {

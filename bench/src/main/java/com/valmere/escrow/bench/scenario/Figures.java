@@ -4,6 +4,7 @@ import com.valmere.escrow.bench.check.Errors;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** The result of a scenario. Scripts read {@link #toString()}, so a key keeps its name and meaning. */
@@ -28,6 +29,10 @@ public final class Figures {
     /** The value is 0 if {@code total} is 0. */
     public void putPercentage(String key, long count, long total) {
         values.put(key, String.format(Locale.ROOT, "%.4f", total == 0 ? 0 : 100.0 * count / total));
+    }
+
+    double getValue(String key) {
+        return Double.parseDouble(Objects.requireNonNull(values.get(key), key));
     }
 
     public Errors getErrors() {

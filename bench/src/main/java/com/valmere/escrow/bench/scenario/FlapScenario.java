@@ -8,13 +8,15 @@ import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.Product;
+import com.valmere.escrow.traffic.Traffic;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -26,16 +28,17 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
     private static final Duration MAX_INTERVAL = Duration.ofSeconds(7);
     private static final Duration TICK = Duration.ofMillis(100);
 
-    /** Reading one store's slices takes a scan of the catalog. */
-    private static final int SAMPLED_STORE_COUNT = 10;
+    /** Slices are read of every best seller and of ever fewer slow sellers: about 220 of 400,000 items. */
+    private static final int SAMPLE_DENSITY = 20;
 
     public Figures run(Chain chain, Consumer<String> progress) throws IOException {
         Figures figures = new Figures("flap", settings.seed(), chain.getStoreCount());
-        CheckedRun run = CheckedRun.importAndStart(chain, settings.createTraffic(OperationMix.ALL), progress);
+        Traffic traffic = settings.createTraffic(OperationMix.ALL);
+        CheckedRun run = CheckedRun.importAndStart(chain, traffic, progress);
         HubApi hub = new HubApi(chain, 1);
         StoreGroups groups = StoreGroups.ofChain(chain.getStoreCount());
         chain.await(run.startLoad(CheckedRun.listStores(chain), CheckedRun.createWindow(chain, warmup, Duration.ZERO)));
-        double initialSliceRatio = readSliceRatio(chain, hub, groups);
+        double initialSliceRatio = readSliceRatio(hub, traffic.getProducts(), groups);
         long initialEpochCount = readEpochCount(hub);
 
         progress.accept("Flapping the links of " + groups.affected().size() + " stores.");
@@ -52,7 +55,7 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         figures.putCount("flapping_stores", groups.affected().size());
         figures.putCount("cuts", cutCount);
         figures.putCount("epochs", readEpochCount(hub) - initialEpochCount);
-        figures.putDecimal("slice_ratio", readSliceRatio(chain, hub, groups) / initialSliceRatio);
+        figures.putDecimal("slice_ratio", readSliceRatio(hub, traffic.getProducts(), groups) / initialSliceRatio);
         figures.putDecimal("p99_ms", measurements.getPercentileMs(Latency.SALE, 99));
         figures.putDecimal("control_p99_ms", control.getPercentileMs(Latency.SALE, 99));
         figures.putPercentage(
@@ -92,20 +95,19 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         return cutCount;
     }
 
-    private static double readSliceRatio(Chain chain, HubApi hub, StoreGroups groups) {
-        return readHeldUnits(chain, hub, groups.affected()) / readHeldUnits(chain, hub, groups.unaffected());
-    }
-
-    private static double readHeldUnits(Chain chain, HubApi hub, List<Integer> stores) {
-        LongAdder heldUnits = new LongAdder();
-        for (int store : stores.subList(0, Math.min(SAMPLED_STORE_COUNT, stores.size()))) {
-            chain.await(hub.scanList(
-                    "/v1/stores/" + store + "/slices",
-                    "slices",
-                    null,
-                    slice -> heldUnits.add(slice.required("held").longValue())));
+    /** Sums shares of the initial stock, so that an item counted in grams weighs no more than another. */
+    private static double readSliceRatio(HubApi hub, List<Product> products, StoreGroups groups) {
+        double affectedShare = 0;
+        double unaffectedShare = 0;
+        for (int index = 0; index < products.size(); index += 1 + index / SAMPLE_DENSITY) {
+            Product product = products.get(index);
+            Int2LongMap slices = hub.readSlices(product.sku());
+            affectedShare +=
+                    (double) groups.affected().stream().mapToLong(slices::get).sum() / product.stock();
+            unaffectedShare +=
+                    (double) groups.unaffected().stream().mapToLong(slices::get).sum() / product.stock();
         }
-        return heldUnits.doubleValue();
+        return affectedShare / unaffectedShare;
     }
 
     private static long readEpochCount(HubApi hub) {

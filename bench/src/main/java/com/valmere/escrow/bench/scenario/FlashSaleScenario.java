@@ -122,7 +122,8 @@ public record FlashSaleScenario(
             chain.setCut(cutStores, true);
         }
         LoadResult result = chain.await(load);
-        long cutOffUnits = readHeldUnits(hub, sku, cutStores);
+        long cutOffUnits =
+                cutStores.stream().mapToLong(hub.readSlices(sku)::get).sum();
         if (round.hasCut()) {
             chain.setCut(cutStores, false);
             run.waitForMode(cutStores, "connected");
@@ -169,15 +170,6 @@ public record FlashSaleScenario(
         }
         double ratePerWeight = 1e9 * round.attemptsPerUnit * unitCount / duration.toNanos() / totalWeight;
         return new Pacing.OpenLoop(store -> weights[store] * ratePerWeight);
-    }
-
-    private static long readHeldUnits(HubApi hub, String sku, List<Integer> stores) {
-        return hub.execute(Call.ofGet("/v1/items/" + sku + "/slices"))
-                .required("slices")
-                .valueStream()
-                .filter(slice -> stores.contains(slice.required("store").intValue()))
-                .mapToLong(slice -> slice.required("held").longValue())
-                .sum();
     }
 
     private static long readHubWork(HubApi hub) {

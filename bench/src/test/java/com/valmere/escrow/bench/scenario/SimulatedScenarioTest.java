@@ -1,0 +1,92 @@
+package com.valmere.escrow.bench.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.SimulatedChain;
+import com.valmere.escrow.bench.load.Window;
+import com.valmere.escrow.bench.scenario.FlashSaleScenario.Round;
+import com.valmere.escrow.bench.scenario.PeakScenario.Prefetch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs each scenario that needs no real process on a small simulated chain. All times here are virtual. */
+class SimulatedScenarioTest {
+    private static final int STORE_COUNT = 6;
+    private static final TrafficSettings SETTINGS = new TrafficSettings(1, STORE_COUNT, 60, 200, 600, null);
+
+    private final Chain chain = new SimulatedChain(1, STORE_COUNT, 2);
+
+    @Test
+    void peakSellsThroughACut() throws IOException {
+        Figures figures = new PeakScenario(
+                        SETTINGS, Duration.ofSeconds(1), Duration.ofSeconds(24), Prefetch.BOTH, List.of(2))
+                .run(chain, _ -> {});
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("sales_per_s")).isBetween(55.0, 65.0);
+        assertThat(figures.getValue("partitioned_sales")).isPositive();
+        assertThat(figures.getValue("no_prefetch_borrow_pct")).isGreaterThan(figures.getValue("borrow_pct"));
+    }
+
+    @Test
+    void flashSaleSellsOutWithinTheBound() {
+        List<Round> rounds = List.of(Round.CONNECTED, Round.DESERTED, Round.BUSY_EVEN);
+
+        Figures figures = new FlashSaleScenario(1, 600, Duration.ofSeconds(60), Duration.ofSeconds(5), rounds)
+                .run(chain, _ -> {});
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("connected_sold")).isEqualTo(600);
+        assertThat(figures.getValue("deserted_sold")).isEqualTo(600);
+        assertThat(figures.getValue("busy_even_sold")).isBetween(600.0, 700.0);
+    }
+
+    @Test
+    void flappingLinksHoardNothing() throws IOException {
+        Figures figures =
+                new FlapScenario(SETTINGS, Duration.ofSeconds(10), Duration.ofSeconds(60)).run(chain, _ -> {});
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("epochs")).isPositive();
+        assertThat(figures.getValue("slice_ratio")).isBetween(0.9, 1.1);
+    }
+
+    @Test
+    void longCutIsMerged() throws IOException {
+        TrafficSettings settings = new TrafficSettings(1, STORE_COUNT, 0.2, 200, 600, null);
+
+        Figures figures =
+                new LongCutScenario(settings, Duration.ofHours(6), Duration.ofSeconds(20)).run(chain, _ -> {});
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("lines")).isGreaterThan(5_000);
+        assertThat(figures.getValue("false_line_pct")).isLessThanOrEqualTo(0.1);
+    }
+
+    @Test
+    void distributedPeakChecksTotalsAgainstEveryResultFile(@TempDir Path directory) throws IOException {
+        DistributedPeak peak = new DistributedPeak(directory, _ -> {});
+        peak.prepareChain(chain, SETTINGS, true);
+        Window window = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(10));
+        peak.runGenerator(chain, SETTINGS, List.of(1, 2, 3), window, true);
+
+        Figures figures = peak.mergeResults(chain);
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("checked_operations")).isPositive();
+        assertThat(figures.getValue("p99_ms")).isPositive();
+
+        Window laterWindow = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(1));
+        peak.runGenerator(chain, SETTINGS, List.of(4), laterWindow, true);
+        assertThatThrownBy(() -> peak.mergeResults(chain)).hasMessageContaining("different runs");
+
+        Files.delete(directory.resolve("load-4.v1.json.gz"));
+        assertThat(peak.mergeResults(chain).getErrors().getCount()).isPositive();
+    }
+}

@@ -1,0 +1,70 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.CommandResult;
+import com.valmere.escrow.systemtests.harness.DedicatedChain;
+import com.valmere.escrow.systemtests.harness.TestChain;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the scenarios that need real processes, for a second or two each. No assertion depends on their speed. */
+@ExtendWith(ChainExtension.class)
+class BenchCommandTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    @DedicatedChain(storeCount = 2)
+    void scenariosPassTheirChecks(TestChain chain) throws IOException {
+        assertThat(runBench(
+                        chain,
+                        "store --items 100 --warmup-s 0 --duration-s 1 --saturated-s 1 --tills 8 --work-dir",
+                        directory))
+                .containsKeys("p99_ms", "floor_p99_ms", "cpu_ms_per_sale", "pss_mib", "saturated_sales_per_s");
+        assertThat(runBench(chain, "failover --items 100 --rate 100 --rounds 1 --warmup-s 0 --fault-s 0.5"))
+                .containsKeys("kill_max_gap_ms", "pause_max_gap_ms", "hub_loss_max_covered_sale_ms");
+
+        Path baskets = Files.writeString(directory.resolve("baskets.csv"), "whole milk,tea\nrolls/buns\n");
+        assertThat(runBench(chain, "peak --warmup-s 0 --duration-s 1.5 --prefetch on --cut 2 --baskets", baskets))
+                .containsKeys("sales_per_s", "p99_ms", "borrow_pct", "false_refusal_pct");
+        assertThat(chain.getHubs().getItem("rolls/buns").sold()).isPositive();
+    }
+
+    @Test
+    void invalidOptionIsAUsageError() {
+        assertThat(CommandResult.runEscrow("bench", "peak", "--rate", "0").requireFailure(2))
+                .contains("--rate");
+        assertThat(CommandResult.runEscrow("bench", "store", "--items", "3").requireFailure(2))
+                .contains("--items");
+    }
+
+    @Test
+    void missingPeerIsReportedBeforeTheRun() {
+        assertThat(CommandResult.runEscrow("bench", "store", "--peers", "valkey", "--peer-bin", directory)
+                        .requireFailure(1))
+                .contains("valkey-server is not in " + directory);
+    }
+
+    /** Returns the figures of a run that passed. The arguments are the words of {@code options}, then {@code paths}. */
+    private static Map<String, String> runBench(TestChain chain, String options, Path... paths) {
+        Object[] arguments = Stream.concat(Arrays.stream(("bench " + options).split(" ", -1)), Arrays.stream(paths))
+                .toArray();
+        Map<String, String> figures = Arrays.stream(
+                        chain.runCommand(arguments).requireSuccess().strip().split(" ", -1))
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        assertThat(figures).containsEntry("errors", "0");
+        assertThat(Long.parseLong(figures.get("checked_operations"))).isPositive();
+        return figures;
+    }
+}
