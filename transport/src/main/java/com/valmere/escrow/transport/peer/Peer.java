@@ -14,14 +14,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Another node: the messages queued for it, and its connections. Confined to the event loop.
  *
- * <p>Messages go out on the newest connection. There is at most one other, opened from the opposite side. A stalled
- * connection stays open while a replacement is dialed, because the peer may only be slow.
+ * <p>There is at most one connection from each side. Messages go out on the last of the list: the newer one, unless both
+ * sides dialed at once. A stalled connection stays open while a replacement is dialed, because the peer may only be
+ * slow.
  */
 final class Peer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
 
     /** How long a message waits for a working connection. Its sender has repeated it by then. */
     private static final long MESSAGE_LIFETIME_MS = 2_000;
+
+    /** A connection that follows another one later than this means that the peer gave the first one up. */
+    private static final long SIMULTANEOUS_DIAL_INTERVAL_MS = 2_000;
 
     private static final long STORE_LINK_QUEUE_CAPACITY_BYTES = 8 << 20;
     private static final long QUEUE_CAPACITY_BYTES = 64 << 20;
@@ -34,6 +38,7 @@ final class Peer {
     private final SendQueue bulkQueue;
     private final @Nullable Dialer dialer;
     private final List<Connection> connections = new ArrayList<>(2);
+    private long connectTimeMs;
     private boolean isExpiryScheduled;
 
     /** {@code address} is null for a peer that this node does not dial. */
@@ -112,10 +117,15 @@ final class Peer {
                 previous.close("a new connection replaces it");
             }
         }
-        connections.add(connection);
-        regularQueue.rewind();
-        bulkQueue.rewind();
-        LOGGER.info("connected to {}", id);
+        if (isLosingSimultaneousDial(connection)) {
+            connections.addFirst(connection);
+        } else {
+            connections.addLast(connection);
+            connectTimeMs = loop.getMonotonicTimeMs();
+            regularQueue.rewind();
+            bulkQueue.rewind();
+            LOGGER.info("connected to {}", id);
+        }
         network.handleConnect(connection);
         handleResume(connection);
     }
@@ -125,10 +135,10 @@ final class Peer {
             connections.remove(connection);
             return;
         }
-        // An older connection has been idle, so it is no more likely to work than the one that closed.
+        // The other connection has been idle, so it is no more likely to work than the one that closed.
         List<Connection> closedConnections = getConnections();
         connections.clear();
-        closedConnections.forEach(closed -> closed.close("the newer connection closed"));
+        closedConnections.forEach(closed -> closed.close("the connection in use closed"));
         regularQueue.rewind();
         bulkQueue.rewind();
         LOGGER.info("disconnected from {}", id);
@@ -153,6 +163,14 @@ final class Peer {
             }
             sendQueued();
         }
+    }
+
+    /** Both sides must pick the same connection: one used in a single direction needs pings and bare TCP ACKs. */
+    private boolean isLosingSimultaneousDial(Connection connection) {
+        boolean isOwnDialPreferred = network.getSelf().hashCode() < id.hashCode();
+        return !connections.isEmpty()
+                && loop.getMonotonicTimeMs() - connectTimeMs < SIMULTANEOUS_DIAL_INTERVAL_MS
+                && connection.isDialer() != isOwnDialPreferred;
     }
 
     private void handleRefusal() {

@@ -121,6 +121,10 @@ public final class PeerNetwork implements Network {
         disconnectListeners.add(listener);
     }
 
+    NodeId getSelf() {
+        return self;
+    }
+
     /** {@code dialedPeer} is null for an accepted connection. */
     void startHandshake(SocketChannel channel, @Nullable NodeId dialedPeer) {
         new Handshake(
