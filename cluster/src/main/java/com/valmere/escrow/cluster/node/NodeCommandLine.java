@@ -1,39 +1,121 @@
 package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.runtime.NodeId;
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The command line of a node process, with the JVM options of its role. */
+/**
+ * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md has what each
+ * option gains.
+ */
 public final class NodeCommandLine {
-    private static final List<String> COMMON_OPTIONS = List.of(
+    private static final List<String> JAVA_COMMAND = List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
+            // The AOT cache needs one setting for all nodes. It limits a heap to 32 GiB.
+            "-XX:+UseCompressedOops",
             // The memory-mapped counters file stalls safepoints while the disk is busy.
-            "-XX:-UsePerfData");
+            "-XX:-UsePerfData",
+            "-XX:+UnlockDiagnosticVMOptions",
+            // Relocating the AOT cache to a random address would give each process a private copy of it.
+            "-XX:ArchiveRelocationMode=0");
 
-    private static final List<String> STORE_OPTIONS =
-            List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmn8m", "-Xmx512m", "-XX:CICompilerCount=2");
+    private static final List<String> STORE_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-Xms16m",
+            "-Xmn8m",
+            "-Xmx512m",
+            // These let HeapCompactor return the garbage's memory.
+            "-XX:MinHeapFreeRatio=5",
+            "-XX:MaxHeapFreeRatio=10",
+            "-XX:-ShrinkHeapInSteps",
+            "-XX:MarkSweepDeadRatio=0",
+            "-XX:TrimNativeHeapInterval=20000",
+            "-XX:CICompilerCount=2",
+            // At a store's usual rate the optimizing compiler costs more CPU and memory than it saves. With these
+            // thresholds it starts after hours at that rate, or after seconds of a high load.
+            "-XX:Tier0ProfileDelayFactor=1",
+            "-XX:Tier2ProfileDelayFactor=500",
+            "-XX:Tier4InvocationThreshold=100000",
+            "-XX:Tier4MinInvocationThreshold=12000",
+            "-XX:Tier4CompileThreshold=300000",
+            "-XX:Tier4BackEdgeThreshold=800000",
+            // Two JVM threads otherwise wake five times a second.
+            "-XX:AsyncDeflationInterval=0",
+            "-XX:ServiceThreadCleanupInterval=0");
 
     private static final List<String> HUB_OPTIONS = List.of(
-            "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=4", "-Xms64m", "-XX:MaxRAMPercentage=50");
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:ParallelGCThreads=4",
+            "-Xms64m",
+            "-XX:MaxRAMPercentage=50",
+            // The cache's compilation plan is a store's, and would delay the optimizing compiler.
+            "-XX:-AOTReplayTraining");
+
+    private static @Nullable List<String> classOptions;
 
     private NodeCommandLine() {}
 
-    /** Returns a command that runs the node of {@code configFile} on this process's JDK and class path. */
+    /**
+     * Returns a command that runs the node of {@code configFile} on this process's JDK and class path. The first call
+     * after an installation takes some seconds, to create the {@link AotCache}.
+     */
     public static List<String> buildCommand(NodeId.Role role, Path configFile) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(COMMON_OPTIONS);
+        List<String> command = new ArrayList<>(JAVA_COMMAND);
         command.addAll(role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS);
+        command.addAll(
+                getClassOptions(configFile.toAbsolutePath().resolveSibling("..").normalize()));
         command.addAll(readUserOptions(role));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.add(NodeMain.class.getName());
         command.add(configFile.toAbsolutePath().toString());
         return command;
+    }
+
+    static String joinClassPath(List<Path> entries) {
+        return entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    }
+
+    /** The cache lies beside the jars, or in {@code fallbackDirectory} if the installation is read-only. */
+    private static synchronized List<String> getClassOptions(Path fallbackDirectory) {
+        if (classOptions == null) {
+            String classPath = System.getProperty("java.class.path");
+            Path ownLocation = Path.of(URI.create(NodeMain.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toString()));
+            // The JVM caches only classes from jars. A directory beside them holds test classes, which no node needs.
+            List<Path> jars = Stream.of(classPath.split(File.pathSeparator))
+                    .map(entry -> Path.of(entry).toAbsolutePath())
+                    .filter(Files::isRegularFile)
+                    .filter(jar -> !isUnusedByNodes(jar))
+                    .toList();
+            Optional<Path> cacheFile = jars.contains(ownLocation)
+                    ? new AotCache(JAVA_COMMAND, jars)
+                            .findOrCreate(List.of(ownLocation.resolveSibling(""), fallbackDirectory))
+                    : Optional.empty();
+            classOptions = cacheFile
+                    .map(file -> List.of("-XX:AOTCache=" + file, "-cp", joinClassPath(jars)))
+                    .orElse(List.of("-cp", classPath));
+        }
+        return classOptions;
+    }
+
+    /** Bouncy Castle only issues certificates, and a lookup of any resource would load its large signed manifests. */
+    private static boolean isUnusedByNodes(Path jar) {
+        return jar.getFileName().toString().matches("bc(prov|pkix|util)-.*");
     }
 
     /** Reads ESCROW_STORE_JAVA_OPTIONS or ESCROW_HUB_JAVA_OPTIONS. They come last, and so override the defaults. */

@@ -27,7 +27,7 @@ public final class NodeMain {
             System.err.println("usage: NodeMain NODE_JSON");
             System.exit(2);
         }
-        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> halt(thread.getName() + " failed", cause));
+        haltOnUncaughtException();
         try {
             runNode(NodeConfig.read(Path.of(arguments[0])));
         } catch (IOException e) {
@@ -38,8 +38,7 @@ public final class NodeMain {
 
     private static void runNode(NodeConfig config) throws IOException {
         System.setProperty(JsonLogConfigurator.NODE_PROPERTY, config.id().toString());
-        NodeProcess process = new NodeProcess(config, NodeMain::halt);
-        process.start(context -> startNode(context, config));
+        NodeProcess process = startProcess(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             getLogger().info("shutting down");
             process.prepareShutdown();
@@ -54,7 +53,13 @@ public final class NodeMain {
                         config.httpListenAddress());
     }
 
-    static Node startNode(NodeContext context, NodeConfig config) {
+    static NodeProcess startProcess(NodeConfig config) throws IOException {
+        NodeProcess process = new NodeProcess(config, NodeMain::halt);
+        process.start(context -> startNode(context, config));
+        return process;
+    }
+
+    private static Node startNode(NodeContext context, NodeConfig config) {
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
             case STORE ->
@@ -69,6 +74,10 @@ public final class NodeMain {
                                 settings.webhook(),
                                 new JdkHttpSender()));
         };
+    }
+
+    static void haltOnUncaughtException() {
+        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> halt(thread.getName() + " failed", cause));
     }
 
     private static void halt(String reason, Throwable cause) {

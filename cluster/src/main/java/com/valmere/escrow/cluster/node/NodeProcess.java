@@ -105,6 +105,9 @@ final class NodeProcess implements AutoCloseable {
         SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown, metrics);
         startedNode.registerRoutes(router);
         credentials.watch(loop, network::closeRevokedConnections);
+        if (config.id().role() == NodeId.Role.STORE) {
+            loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, new HeapCompactor());
+        }
         ProcessMetrics.register(metrics, config, startedNode, credentials);
     }
 }

@@ -1,0 +1,103 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.process.LockFile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The JDK's ahead-of-time cache for node processes: their classes, linked, and a list of their hot methods. All nodes
+ * of a machine map one file. It is valid for one JDK and one set of jars, and is created by a {@link TrainingRun} when
+ * the first node starts. A node runs without it too, at a higher cost: see journal/store-process-cost.md.
+ */
+final class AotCache {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
+    private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(3);
+
+    private final List<String> javaCommand;
+    private final List<Path> jars;
+    private final String fileName;
+
+    /** {@code javaCommand} is the launcher with the options that the cache's users share. */
+    AotCache(List<String> javaCommand, List<Path> jars) {
+        this.javaCommand = javaCommand;
+        this.jars = jars;
+        String inputs = jars.stream()
+                .map(Path::toFile)
+                .map(jar -> jar + " " + jar.length() + " " + jar.lastModified())
+                .collect(Collectors.joining("\n", javaCommand + " " + Runtime.version(), ""));
+        this.fileName = "node-" + UUID.nameUUIDFromBytes(inputs.getBytes(StandardCharsets.UTF_8)) + ".aot";
+    }
+
+    /** Returns the cache from one of {@code directories}, and creates it in the first writable one if it is absent. */
+    Optional<Path> findOrCreate(List<Path> directories) {
+        return directories.stream()
+                .map(directory -> directory.resolve(fileName))
+                .filter(Files::exists)
+                .findFirst()
+                .or(() -> directories.stream()
+                        .filter(Files::isWritable)
+                        .findFirst()
+                        .flatMap(this::tryCreate));
+    }
+
+    private Optional<Path> tryCreate(Path directory) {
+        Path file = directory.resolve(fileName);
+        try {
+            new LockFile(directory, "aot.lock").runLocked(() -> {
+                if (!Files.exists(file)) {
+                    deleteObsoleteFiles(directory);
+                    runTraining(file);
+                }
+            });
+            return Optional.of(file);
+        } catch (IOException e) {
+            LOGGER.warn("starting nodes without an AOT cache: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static void deleteObsoleteFiles(Path directory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "node-*.aot*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private void runTraining(Path file) throws IOException {
+        // The launcher of an earlier training run may have been killed, and that run may still write.
+        Path outputFile = Path.of(file + "." + ProcessHandle.current().pid());
+        Path logFile = Path.of(file + ".log");
+        List<String> command = new ArrayList<>(javaCommand);
+        command.addAll(
+                List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path")));
+        command.add(TrainingRun.class.getName());
+        command.addAll(javaCommand);
+        // A node compiles at its start what the recorded process compiled, and with the same compiler. Level 3 leaves
+        // the optimizing compiler for the methods that a high load makes hot.
+        command.addAll(List.of("-XX:TieredStopAtLevel=3", "-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + outputFile));
+        command.addAll(List.of("-cp", NodeCommandLine.joinClassPath(jars), TrainingStore.class.getName()));
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        if (!Polling.waitUntil(TRAINING_TIMEOUT, () -> !process.isAlive()) || process.exitValue() != 0) {
+            process.destroyForcibly();
+            throw new IOException("the training run failed; its output is in " + logFile);
+        }
+        Files.move(outputFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

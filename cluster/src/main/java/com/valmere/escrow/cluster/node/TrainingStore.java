@@ -1,0 +1,29 @@
+package com.valmere.escrow.cluster.node;
+
+import com.valmere.escrow.cluster.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The process that a {@link TrainingRun} records: the nodes of the given configuration files, until standard input
+ * ends. It runs nothing else, because every node loads, and pays memory for, every class in the cache.
+ */
+final class TrainingStore {
+    private TrainingStore() {}
+
+    public static void main(String[] configFiles) throws IOException {
+        NodeMain.haltOnUncaughtException();
+        List<NodeProcess> processes = new ArrayList<>();
+        for (String configFile : configFiles) {
+            processes.add(NodeMain.startProcess(NodeConfig.read(Path.of(configFile))));
+        }
+        System.in.readAllBytes();
+        processes.forEach(NodeProcess::prepareShutdown);
+        for (NodeProcess process : processes) {
+            process.close();
+        }
+        System.exit(0);
+    }
+}
