@@ -1,5 +1,7 @@
 package com.valmere.escrow.cli;
 
+import java.util.Objects;
+import java.nio.file.FileSystemException;
 import com.valmere.escrow.cluster.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -41,7 +43,8 @@ final class ErrorReporter {
             case CommandException _ -> errors.println("escrow: " + failure.getMessage());
             case NoSuchFileException missing -> errors.println("escrow: " + missing.getFile() + " does not exist");
             case AccessDeniedException denied -> errors.println("escrow: permission denied: " + denied.getFile());
-            case IOException _ -> errors.println("escrow: " + failure);
+            case FileSystemException _ -> errors.println("escrow: " + failure);
+case IOException _ -> errors.println("escrow: " + Objects.requireNonNullElse(failure.getMessage(), failure));
             default -> failure.printStackTrace(errors);
         }
         errors.flush();

@@ -46,6 +46,9 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         if (text.length() > 3 && text.startsWith("=\"") && text.endsWith("\"")) {
             // The formula with which exports protect leading zeros.
             text = text.substring(2, text.length() - 1);
+        } else if (text.startsWith("'") && Skus.isAllDigits(text.substring(1))) {
+            // The prefix with which people, and our own export, do the same.
+            text = text.substring(1);
         }
         if (text.isEmpty()) {
             throw createError(column, "is empty. Fill it in, or remove the row if it is a total or a note.");

@@ -39,6 +39,7 @@ class CsvImportTest {
                         ""),
                 "sep=;\r\"sku\";\"name\";\"unit\";\"stock\"\r=\"012345678905\";\"Café, ground\";each;1200,00\rB-2;Gouda;gram;0",
                 "stock\tnote\tunit\tname\t Sku \n1 200\t\teach\tCafé, ground\t 012345678905\u00A0\n0.0\tx\tgram\tGouda\tB-2\t\t\n",
+                CLEAN_FILE.replace("\n0123", "\n'0123"),
                 CLEAN_FILE + CLEAN_FILE,
                 CLEAN_FILE + "00012345678905,\"Café, ground\",each,1200\n");
     }
