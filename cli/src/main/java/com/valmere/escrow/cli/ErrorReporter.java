@@ -1,13 +1,13 @@
 package com.valmere.escrow.cli;
 
-import java.util.Objects;
-import java.nio.file.FileSystemException;
 import com.valmere.escrow.cluster.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -44,7 +44,8 @@ final class ErrorReporter {
             case NoSuchFileException missing -> errors.println("escrow: " + missing.getFile() + " does not exist");
             case AccessDeniedException denied -> errors.println("escrow: permission denied: " + denied.getFile());
             case FileSystemException _ -> errors.println("escrow: " + failure);
-case IOException _ -> errors.println("escrow: " + Objects.requireNonNullElse(failure.getMessage(), failure));
+            case IOException _ ->
+                errors.println("escrow: " + Objects.requireNonNullElse(failure.getMessage(), failure));
             default -> failure.printStackTrace(errors);
         }
         errors.flush();

@@ -1,12 +1,12 @@
 package com.valmere.escrow.systemtests;
 
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.api.DeploymentClient;
 import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
@@ -26,14 +26,18 @@ class RunbookTest {
     @Test
     void aStoreOpensSellsAndRetiresWithItsSalesMerged(TestChain chain) throws IOException {
         String sku = chain.createItem(STOCK);
-        int store = chain.runCommand("store", "add", "--region", 2, "--json").parseJson().required("store").asInt();
+        int store = chain.runCommand("store", "add", "--region", 2, "--json")
+                .parseJson()
+                .required("store")
+                .asInt();
         try (DeploymentClient client = chain.getCluster().openClient()) {
             Till till = new Till(client.createStoreClient(store), "1");
             assertThat(till.getSlice(sku)).isPositive();
             chain.getLinks().cutStores(List.of(store));
             till.sellItem(sku, 7).requireSuccess();
         }
-        assertThat(chain.runCommand("store", "retire", "--store", store, "--timeout-s", 0).requireFailure(1))
+        assertThat(chain.runCommand("store", "retire", "--store", store, "--timeout-s", 0)
+                        .requireFailure(1))
                 .contains("has not yet returned its slices");
 
         chain.getLinks().healStores(List.of(store));
@@ -42,9 +46,11 @@ class RunbookTest {
         assertThat(hubs.getItem(sku).sold()).isEqualTo(7);
         assertThat(hubs.streamOperations(store)).hasSize(1);
         assertThat(hubs.api().getJson("/v1/items/" + sku + "/slices").path("slices"))
-                .noneMatch(slice -> slice.path("store").asInt() == store && slice.path("held").asLong() > 0);
+                .noneMatch(slice -> slice.path("store").asInt() == store
+                        && slice.path("held").asLong() > 0);
         assertThat(chain.runCommand("cluster", "status").requireSuccess()).doesNotContain("store-" + store);
-        assertThat(chain.runCommand("store", "add", "--store", store).requireFailure(1)).contains("retired");
+        assertThat(chain.runCommand("store", "add", "--store", store).requireFailure(1))
+                .contains("retired");
         chain.assertCleanAudit();
     }
 
@@ -59,7 +65,8 @@ class RunbookTest {
                 chain.runCommand("cluster", "stop", nodes.get(0), nodes.get(1)).requireSuccess();
                 load.waitForProgress();
                 if (replica == 2) {
-                    nodes.forEach(node -> TestChain.deleteDirectory(chain.getCluster().getDirectory().getDataDirectory(getPlacement(chain, node))));
+                    nodes.forEach(node -> TestChain.deleteDirectory(
+                            chain.getCluster().getDirectory().getDataDirectory(getPlacement(chain, node))));
                 }
                 chain.runCommand("cluster", "start", nodes.get(0), nodes.get(1)).requireSuccess();
                 nodes.forEach(node -> waitUntilReady(chain, node));
@@ -75,16 +82,19 @@ class RunbookTest {
     void aForegroundNodeKeepsItsPidAndExitsCleanlyOnSigterm(TestChain chain) throws IOException, InterruptedException {
         NodeId node = NodeId.ofStore(2, 3);
         chain.runCommand("cluster", "stop", node).requireSuccess();
-        assertThat(runEscrow("host", "format", "--dir", chain.getDirectory(), "--host", "127.0.0.1", "--node", node).requireFailure(1))
+        assertThat(runEscrow("host", "format", "--dir", chain.getDirectory(), "--host", "127.0.0.1", "--node", node)
+                        .requireFailure(1))
                 .contains(node.toString());
 
         Process process = Distribution.buildCommand("node", "--dir", chain.getDirectory(), node)
-                .redirectError(chain.getDirectory().resolve("logs", "foreground.log").toFile())
+                .redirectError(
+                        chain.getDirectory().resolve("logs", "foreground.log").toFile())
                 .start();
         try {
             waitUntilReady(chain, node);
             assertThat(chain.getCluster().getStatuses(chain.getClient()))
-                    .anyMatch(status -> status.id().equals(node.toString()) && Long.valueOf(process.pid()).equals(status.pid()));
+                    .anyMatch(status -> status.id().equals(node.toString())
+                            && Long.valueOf(process.pid()).equals(status.pid()));
         } finally {
             process.destroy();
         }
@@ -92,7 +102,8 @@ class RunbookTest {
     }
 
     private static void waitUntilReady(TestChain chain, NodeId node) {
-        waitUntilAsserted(() -> assertThat(chain.getClient().probeNode(getPlacement(chain, node), "/readyz")).isPresent());
+        waitUntilAsserted(() -> assertThat(chain.getClient().probeNode(getPlacement(chain, node), "/readyz"))
+                .isPresent());
     }
 
     private static NodePlacement getPlacement(TestChain chain, NodeId node) {

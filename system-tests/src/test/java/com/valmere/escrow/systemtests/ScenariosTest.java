@@ -18,12 +18,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ScenariosTest {
     @Test
-    void theDocumentedCommandsPrintTheDocumentedOutput(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    void theDocumentedCommandsPrintTheDocumentedOutput(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException {
         assumeTrue(
-                CommandResult.runProcess(new ProcessBuilder("sh", "-c", "command -v curl && command -v jq")).exitCode() == 0,
+                CommandResult.runProcess(new ProcessBuilder("sh", "-c", "command -v curl && command -v jq"))
+                                .exitCode()
+                        == 0,
                 "the scenarios need curl and jq");
         try (PortReservation ports = PortReservation.reservePorts(1 + LocalNetwork.countPorts(3, 1))) {
-            new ExecutableDocument("docs/scenarios.md").assertOutputs(directory, Map.of("PORT", "" + ports.getBasePort()));
+            new ExecutableDocument("docs/scenarios.md")
+                    .assertOutputs(directory, Map.of("PORT", "" + ports.getBasePort()));
         } finally {
             try (Stream<Path> paths = Files.walk(directory, 2)) {
                 for (Path cluster : paths.filter(LocalCluster::isLocalCluster).toList()) {

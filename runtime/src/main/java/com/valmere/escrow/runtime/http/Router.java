@@ -61,7 +61,7 @@ public final class Router implements Routes {
             }
         }
         throw allowedMethods.isEmpty()
-                ? new Problem(404, "not_found", "this node has no endpoint " + path)
+                ? new Problem(404, "unknown_path", "this node has no endpoint " + path)
                 : new Problem(405, "method_not_allowed", path + " accepts " + String.join(", ", allowedMethods))
                         .addHeader("Allow", String.join(", ", allowedMethods));
     }

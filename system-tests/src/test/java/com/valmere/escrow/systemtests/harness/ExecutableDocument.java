@@ -35,11 +35,16 @@ public final class ExecutableDocument {
 
     /** Runs the steps in {@code directory}, which is also their TMPDIR, with the distribution's {@code escrow}. */
     public void assertOutputs(Path directory, Map<String, String> environment) throws IOException {
-        StringBuilder script = new StringBuilder("set -euo pipefail\ntrap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT\n");
-        steps.forEach(step -> script.append(step.commands).append("echo '").append(END_OF_STEP.strip()).append("'\n"));
+        StringBuilder script =
+                new StringBuilder("set -euo pipefail\ntrap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT\n");
+        steps.forEach(step -> script.append(step.commands)
+                .append("echo '")
+                .append(END_OF_STEP.strip())
+                .append("'\n"));
         Path scriptFile = Files.writeString(directory.resolve("steps.sh"), script);
 
-        ProcessBuilder bash = new ProcessBuilder("timeout", TIMEOUT, "bash", scriptFile.toString()).directory(directory.toFile());
+        ProcessBuilder bash =
+                new ProcessBuilder("timeout", TIMEOUT, "bash", scriptFile.toString()).directory(directory.toFile());
         bash.environment().putAll(environment);
         bash.environment().put("TMPDIR", directory.toString());
         bash.environment().put("PATH", Distribution.getHome().resolve("bin") + ":" + System.getenv("PATH"));

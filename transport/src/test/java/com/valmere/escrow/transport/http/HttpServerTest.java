@@ -81,7 +81,7 @@ class HttpServerTest {
     static Stream<Arguments> listInvalidRequests() {
         String chunkedHead = POST_HEAD + "Transfer-Encoding: chunked\n\n";
         return Stream.of(
-                Arguments.of("GET /absent HTTP/1.1\n\n", 404, "not_found"),
+                Arguments.of("GET /absent HTTP/1.1\n\n", 404, "unknown_path"),
                 Arguments.of("GET /TILL HTTP/1.1\n\n", 405, "method_not_allowed"),
                 Arguments.of("no http\n\n", 400, "malformed_request"),
                 Arguments.of(POST_HEAD + "Content-Length: -1\n\n", 400, "malformed_request"),
