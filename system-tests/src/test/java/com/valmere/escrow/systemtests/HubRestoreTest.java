@@ -35,20 +35,26 @@ class HubRestoreTest {
         chain.waitUntilMerged(1);
         for (int hub : BACKED_UP_HUBS) {
             chain.getCluster().stopNodes(listNodes(List.of(hub)));
-            listNodes(List.of(hub)).forEach(node -> copyDirectory(getDataDirectory(chain, node), backup.resolve(node.toString())));
+            listNodes(List.of(hub))
+                    .forEach(node -> copyDirectory(getDataDirectory(chain, node), backup.resolve(node.toString())));
             chain.getCluster().startAll();
         }
 
         till.sellItem(sku, till.getSlice(sku)).requireSuccess();
-        till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", account, "redeem_points", 120)).requireSuccess();
-        long position = till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900)).requireSuccess().path("position").asLong();
+        till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", account, "redeem_points", 120))
+                .requireSuccess();
+        long position = till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
+                .requireSuccess()
+                .path("position")
+                .asLong();
         chain.waitUntilMerged(1);
         waitUntilAsserted(() -> assertThat(chain.getSupplier().listCharges()).hasSize(1));
         HubClient.Item expected = chain.getHubs().getItem(sku);
 
         restoreHubs(chain, backup);
         for (int hub : TestChain.HUBS) {
-            waitUntilAsserted(() -> assertThat(chain.getHub(hub).getStore(1).archivedPosition()).isGreaterThanOrEqualTo(position));
+            waitUntilAsserted(() ->
+                    assertThat(chain.getHub(hub).getStore(1).archivedPosition()).isGreaterThanOrEqualTo(position));
         }
         chain.getCluster().stopNodes(NodeId.ofStore(1, 1).getGroupMembers());
         chain.runCommand("store", "rebuild", "--store", 1, "--discard-data").requireSuccess();
@@ -72,21 +78,26 @@ class HubRestoreTest {
         List<NodeId> restoredNodes = listNodes(BACKED_UP_HUBS);
         restoredNodes.forEach(node -> copyDirectory(backup.resolve(node.toString()), getDataDirectory(chain, node)));
         String nodeList = restoredNodes.stream().map(NodeId::toString).collect(Collectors.joining(","));
-        chain.runCommand("host", "trust", "--host", "127.0.0.1", "--node", nodeList).requireSuccess();
+        chain.runCommand("host", "trust", "--host", "127.0.0.1", "--node", nodeList)
+                .requireSuccess();
         chain.getCluster().startNodes(listNodes(TestChain.HUBS));
     }
 
     private static List<NodeId> listNodes(List<Integer> hubs) {
         return hubs.stream()
-                .flatMap(hub -> IntStream.rangeClosed(1, TestChain.SHARD_COUNT).mapToObj(shard -> NodeId.ofHub(hub, shard)))
+                .flatMap(hub ->
+                        IntStream.rangeClosed(1, TestChain.SHARD_COUNT).mapToObj(shard -> NodeId.ofHub(hub, shard)))
                 .toList();
     }
 
     private static Path getDataDirectory(TestChain chain, NodeId node) {
-        return chain.getCluster().getDirectory().getDataDirectory(chain.getClient().getDeployment().getNode(node));
+        return chain.getCluster()
+                .getDirectory()
+                .getDataDirectory(chain.getClient().getDeployment().getNode(node));
     }
 
     private static void copyDirectory(Path source, Path target) {
-        runProcess(new ProcessBuilder("cp", "-a", source.toString(), target.toString())).requireSuccess();
+        runProcess(new ProcessBuilder("cp", "-a", source.toString(), target.toString()))
+                .requireSuccess();
     }
 }
