@@ -11,8 +11,8 @@ import com.valmere.escrow.hub.wire.ReclaimPolicy;
  * measurements behind the constants.
  */
 final class AllocationPolicy {
-    /** Units per store that a new item keeps in the pool before it is split generously. */
-    private static final long RESERVE_PER_STORE = 20;
+    /** An item that is stocked by an adjustment alone may be a flash sale, so more of it stays in the pool. */
+    private static final long LAUNCH_RESERVE_PER_STORE = 20;
 
     private static final int PLENTIFUL_BUDGET_DIVISOR = 2;
     private static final int SCARCE_BUDGET_DIVISOR = 10;
@@ -27,6 +27,11 @@ final class AllocationPolicy {
 
     private static final double COVER_MS = 2 * Demand.DAY_MS;
 
+    /** For a slow seller, chance matters more than the rate. */
+    private static final double MARGIN_LINE_COUNT = 8;
+
+    private static final double GRAMS_PER_LINE = 800;
+
     /** Limits how far a few early sales are extrapolated. */
     private static final double MAX_EXTRAPOLATION = 64;
 
@@ -34,6 +39,12 @@ final class AllocationPolicy {
     private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
 
     private static final int MAX_STORES_PER_ACCOUNT = 4;
+
+    private enum Outlook {
+        UNKNOWN,
+        PLENTIFUL,
+        SCARCE
+    }
 
     private final Sessions sessions;
     private final LedgerClock clock;
@@ -46,12 +57,13 @@ final class AllocationPolicy {
     }
 
     /** Returns the slice that every store gets of an item of whose demand nothing is known. */
-    long getEvenShare(long stock) {
-        long unitsPerStore = stock / sessions.getOpenStoreCount();
+    long getEvenShare(Item item) {
+        long unitsPerStore = item.getBalance() / sessions.getOpenStoreCount();
         if (unitsPerStore < 2) {
             return 0;
         }
-        long generousShare = (unitsPerStore - RESERVE_PER_STORE) / PLENTIFUL_BUDGET_DIVISOR;
+        long reserve = item.getImported() > 0 ? 0 : LAUNCH_RESERVE_PER_STORE;
+        long generousShare = (unitsPerStore - reserve) / PLENTIFUL_BUDGET_DIVISOR;
         return Math.max(1, Math.max(unitsPerStore / SCARCE_BUDGET_DIVISOR, generousShare));
     }
 
@@ -76,7 +88,7 @@ final class AllocationPolicy {
     boolean shouldTrim(Item item) {
         return item.getBalance() < item.getTrimBalance() - item.getTrimBalance() / 10
                 && !item.hasFlag(Escrow.Flag.PINNED)
-                && (double) item.getTotalHeld() > 1.75 * (double) getBudget(item);
+                && (double) item.getTotalHeld() > 1.75 * (double) getBudget(item, getOutlook(item));
     }
 
     /** Returns how much of a partitioned store's slice may be granted again, once the reclaim delay has passed. */
@@ -92,29 +104,37 @@ final class AllocationPolicy {
 
     private long getItemTarget(Item item, Session session) {
         Demand demand = item.getDemand();
+        Outlook outlook = getOutlook(item);
         int storeCount = sessions.getOpenStoreCount();
-        long budget = getBudget(item);
+        long budget = getBudget(item, outlook);
+        double lineQuantity = item.hasFlag(Escrow.Flag.WEIGHED) ? GRAMS_PER_LINE : 1;
         double units = demand.getUnits(session);
         double cover = units * Math.min(MAX_EXTRAPOLATION, COVER_MS / demand.getWindowMs(clock.getElapsedMs()));
-        // One imagined sale per store keeps the first store that sells from taking the whole budget.
-        double fairShare = (double) budget * units / (demand.getTotal() + storeCount);
+        // Until demand is known, one imagined line per store keeps the first to sell from taking the whole budget.
+        double imaginedUnits = lineQuantity * (outlook == Outlook.PLENTIFUL ? 1 : storeCount);
+        double fairShare = (double) budget * units / (demand.getTotal() + imaginedUnits);
         long floor = budget < storeCount ? 0 : Math.max(1, budget / storeCount / 4);
-        return Math.max(floor, (long) Math.min(cover, fairShare));
+        return Math.max(floor, (long) Math.min(cover + MARGIN_LINE_COUNT * lineQuantity, fairShare));
+    }
+
+    private Outlook getOutlook(Item item) {
+        Demand demand = item.getDemand();
+        long nowMs = clock.getElapsedMs();
+        if (demand.getUnitsInLastMinute(nowMs) * SCARCE_HORIZON_MINUTES > (double) item.getBalance()
+                && demand.getReportsInLastMinute(nowMs) >= SCARCE_MIN_REPORT_COUNT) {
+            return Outlook.SCARCE;
+        }
+        return demand.getWindowMs(nowMs) < MIN_WINDOW_MS ? Outlook.UNKNOWN : Outlook.PLENTIFUL;
     }
 
     /** Returns what all slices of the item should add up to, at most. */
-    private long getBudget(Item item) {
+    private long getBudget(Item item, Outlook outlook) {
         long balance = Math.max(0, item.getBalance());
-        Demand demand = item.getDemand();
-        long nowMs = clock.getElapsedMs();
-        boolean isScarce = demand.getUnitsInLastMinute(nowMs) * SCARCE_HORIZON_MINUTES > (double) balance
-                && demand.getReportsInLastMinute(nowMs) >= SCARCE_MIN_REPORT_COUNT;
-        if (isScarce) {
-            return balance / SCARCE_BUDGET_DIVISOR;
-        }
-        return demand.getWindowMs(nowMs) < MIN_WINDOW_MS
-                ? getEvenShare(balance) * sessions.getOpenStoreCount()
-                : balance / PLENTIFUL_BUDGET_DIVISOR;
+        return switch (outlook) {
+            case SCARCE -> balance / SCARCE_BUDGET_DIVISOR;
+            case UNKNOWN -> getEvenShare(item) * sessions.getOpenStoreCount();
+            case PLENTIFUL -> balance / PLENTIFUL_BUDGET_DIVISOR;
+        };
     }
 
     private boolean acceptsBalanceSlice(Escrow escrow, Session session) {

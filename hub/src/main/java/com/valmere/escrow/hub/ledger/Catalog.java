@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -53,7 +54,9 @@ final class Catalog {
     /** Adds an item without stock. The same command must call {@link #publishItems}. */
     Item addItem(ItemLabel label) {
         addLabel(label);
-        return table.addItem();
+        Item item = table.addItem();
+        item.setFlag(Escrow.Flag.WEIGHED, label.getUnit() == Unit.UNIT_GRAM);
+        return item;
     }
 
     /** Sends the items from {@code firstIndex} on to every live store, each with an even share of its stock. */
@@ -62,7 +65,7 @@ final class Catalog {
         List<Session> grantees = sessions.getGrantees();
         for (int index = firstIndex; index < endIndex; index++) {
             Item item = table.getItem(index);
-            item.setInitialShare(policy.getEvenShare(item.getBalance()), grantees.size());
+            item.setInitialShare(policy.getEvenShare(item), grantees.size());
             item.setTrimBalance(item.getBalance());
         }
         for (Session session : grantees) {
@@ -79,7 +82,7 @@ final class Catalog {
         }
         for (int index = storeCatalogSize; index < table.getItemCount(); index++) {
             Item item = table.getItem(index);
-            long share = policy.getEvenShare(item.getBalance());
+            long share = policy.getEvenShare(item);
             if (share == 0 || item.hasFlag(Escrow.Flag.WATCHED) || item.getHeld(session) > 0) {
                 continue;
             }

@@ -93,7 +93,7 @@ final class Grants {
     /** Tops every store up to the even share of an item that has new stock. */
     void allocateByPolicy(Item item) {
         item.setFlag(Escrow.Flag.PINNED, false);
-        long share = policy.getEvenShare(item.getBalance());
+        long share = policy.getEvenShare(item);
         for (Session session : sessions.getGrantees()) {
             grantFromPool(item, session, share - item.getHeld(session));
         }

@@ -19,8 +19,8 @@ class BorrowingTest {
         long key = chain.importItem(3_000);
         chain.converge();
 
-        assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 490);
-        assertThat(chain.getItem(key).getHeld()).isEqualTo(1_470);
+        assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 500);
+        assertThat(chain.getItem(key).getHeld()).isEqualTo(1_500);
     }
 
     @Test

@@ -57,8 +57,8 @@ class SessionTest {
         chain.heal(store);
 
         assertThat(store.getSlice(key)).isEqualTo(10);
-        assertThat(store.getSlice(lateKey)).isEqualTo(240);
-        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(480);
+        assertThat(store.getSlice(lateKey)).isEqualTo(250);
+        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(500);
     }
 
     @Test

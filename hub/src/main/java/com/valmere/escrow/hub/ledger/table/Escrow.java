@@ -35,7 +35,9 @@ public sealed class Escrow permits Item {
         /** An operator split the item evenly, so only a borrow recalls its slices. */
         PINNED(8),
         /** A product recall: stores do not sell the item, but may borrow it to write it off. */
-        BLOCKED(16);
+        BLOCKED(16),
+        /** The item is counted in grams. */
+        WEIGHED(32);
 
         private final int bit;
 
