@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The production event loop: one Netty thread that runs the node's logic and carries all its sockets.
+ * The production event loop: one Netty thread that runs the node's logic and, unless it is busy, carries all its sockets.
  *
  * <p>Each iteration reads the sockets, runs tasks for a bounded time, and writes the output that they produced with
  * one system call per connection.
@@ -43,21 +43,30 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** A timer that is later than this found the loop blocked or the process paused. */
     private static final long TIMER_LATENESS_NS = 10_000_000;
 
+    private static final int MAX_IO_THREAD_COUNT = 4;
+
     private final EventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
     private final ForkJoinPool backgroundPool;
+    private final int ioThreadCount;
     private final BiConsumer<String, Throwable> haltHandler;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
     private final Runnable drainTask = this::drainTasks;
     private boolean isDrainScheduled;
+    private @Nullable EventLoopGroup ioGroup;
 
     /** {@code haltHandler} receives the arguments of {@link #halt}, and ends the process. */
     public NettyEventLoop(int maxBackgroundThreadCount, BiConsumer<String, Throwable> haltHandler) {
-        this.group = new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory("node-loop"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        this(
+                maxBackgroundThreadCount,
+                Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors() / 2),
+                haltHandler);
+    }
+
+    public NettyEventLoop(int maxBackgroundThreadCount, int ioThreadCount, BiConsumer<String, Throwable> haltHandler) {
+        this.ioThreadCount = ioThreadCount;
+        this.group = createGroup(1, "node-loop");
         this.nettyLoop = group.next();
         // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
         this.backgroundPool =
@@ -112,6 +121,26 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public void halt(String reason, Throwable cause) {
         haltHandler.accept(reason, cause);
+    }
+
+    public boolean isLoopThread() {
+        return nettyLoop.inEventLoop();
+    }
+
+    public io.netty.channel.EventLoop getLoopThread() {
+        return nettyLoop;
+    }
+
+    public boolean hasIoThreads() {
+        return ioThreadCount > 0;
+    }
+
+    /** Returns, in turn, the threads that take sockets off a busy loop. They start at the first call. */
+    public synchronized io.netty.channel.EventLoop selectIoThread() {
+        if (ioGroup == null) {
+            ioGroup = createGroup(ioThreadCount, "node-io");
+        }
+        return ioGroup.next();
     }
 
     /** Runs {@code flush} once, at the end of this iteration or before the loop blocks. Call it on the loop. */
@@ -171,6 +200,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         backgroundPool.shutdown();
+        synchronized (this) {
+            if (ioGroup != null) {
+                ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            }
+        }
+    }
+
+    private static EventLoopGroup createGroup(int threadCount, String name) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(name),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     private static ChannelInitializer<SocketChannel> createInitializer(Consumer<SocketChannel> initializer) {

@@ -19,7 +19,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
-/** A node's metrics. Register and scrape them on the event loop; the recording functions are thread-safe. */
+/** A node's metrics. Register gauges and scrape on the event loop; everything else is thread-safe. */
 public final class PrometheusMetrics implements Metrics {
     public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
@@ -33,7 +33,7 @@ public final class PrometheusMetrics implements Metrics {
     private final Map<String, Map<List<String>, DoubleSupplier>> gauges = new HashMap<>();
 
     @Override
-    public LongConsumer createCounter(String name, String help, String... labels) {
+    public synchronized LongConsumer createCounter(String name, String help, String... labels) {
         CounterDataPoint counter = counters.computeIfAbsent(
                         name,
                         _ -> Counter.builder()
@@ -47,7 +47,7 @@ public final class PrometheusMetrics implements Metrics {
     }
 
     @Override
-    public DoubleConsumer createDurationHistogram(String name, String help, String... labels) {
+    public synchronized DoubleConsumer createDurationHistogram(String name, String help, String... labels) {
         return histograms
                 .computeIfAbsent(
                         name,

@@ -19,7 +19,7 @@ public final class TestLoop implements AutoCloseable {
     private static final long WAIT_TIMEOUT_NS = 60_000_000_000L;
 
     public final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
-    public final NettyEventLoop loop = new NettyEventLoop(2, (_, cause) -> haltCauses.add(cause));
+    public final NettyEventLoop loop = new NettyEventLoop(2, 2, (_, cause) -> haltCauses.add(cause));
     public final PrometheusMetrics metrics = new PrometheusMetrics();
 
     public static void waitUntil(BooleanSupplier condition) throws InterruptedException {

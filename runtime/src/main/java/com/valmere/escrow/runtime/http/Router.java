@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,10 +89,24 @@ public final class Router implements Routes {
 
         /** Runs the handler. Call it on the node's event loop. The future never fails. */
         public CompletableFuture<HttpResponse> invoke(Function<String, @Nullable String> headerLookup, byte[] body) {
+            return prepareCall(headerLookup, body).get();
+        }
+
+        /** Splits {@link #invoke} in two. This part may run on any thread, and the result on the node's event loop. */
+        public Supplier<CompletableFuture<HttpResponse>> prepareCall(
+                Function<String, @Nullable String> headerLookup, byte[] body) {
+            Request request = new Request(this, headerLookup, body);
             try {
-                return route.handler()
-                        .handleRequest(new Request(this, headerLookup, body))
-                        .exceptionally(this::describeFailure);
+                Handler handler = route.handler().prepareHandler(request);
+                return () -> runHandler(handler, request);
+            } catch (RuntimeException e) {
+                return () -> CompletableFuture.completedFuture(describeFailure(e));
+            }
+        }
+
+        private CompletableFuture<HttpResponse> runHandler(Handler handler, Request request) {
+            try {
+                return handler.handleRequest(request).exceptionally(this::describeFailure);
             } catch (RuntimeException e) {
                 return CompletableFuture.completedFuture(describeFailure(e));
             }

@@ -22,6 +22,11 @@ public interface Routes {
      */
     interface Handler {
         CompletableFuture<HttpResponse> handleRequest(HttpRequest request);
+
+        /** Runs first, on any thread, so that parsing can stay off a busy loop. Returns the handler of the rest. */
+        default Handler prepareHandler(HttpRequest request) {
+            return this;
+        }
     }
 
     /** Adds an endpoint. A segment of {@code pathTemplate} in braces is a parameter: {@code /v1/items/{sku}}. */

@@ -8,7 +8,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One request on a connection, from its head to its response. Confined to the event loop. */
+/** One request on a connection, from its head to its response. Confined to the connection's thread. */
 final class Exchange {
     private static final byte[] EMPTY_BODY = new byte[0];
 

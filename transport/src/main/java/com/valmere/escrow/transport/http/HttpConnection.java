@@ -24,11 +24,14 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP/1.1 connection. Pipelined requests start in order, run concurrently and are answered in order. A request is
- * routed and authorized from its head, so the body of a rejected one is never buffered. Confined to the event loop.
+ * routed and authorized from its head, so the body of a rejected one is never buffered.
+ *
+ * <p>Confined to the thread of its channel, which the {@link ThreadSelector} may change between two requests.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closing a socket with unread input resets it, and the client could lose the response. */
@@ -40,7 +43,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final boolean isOverConnectionLimit;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
-    private final Runnable flushTask = this::flush;
 
     /** The exchange whose body is arriving. */
     private @Nullable Exchange receiving;
@@ -48,6 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private long idleDeadlineMs;
     private boolean isFlushRequested;
     private boolean isDiscardingInput;
+    private boolean isMoving;
 
     HttpConnection(
             HttpServer server,
@@ -94,6 +97,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
+    }
+
+    /** May be called on any thread. Follows the channel if it moves before {@code task} runs. */
+    void runOnOwnThread(Runnable task) {
+        if (channel.eventLoop().inEventLoop()) {
+            task.run();
+        } else {
+            channel.eventLoop().execute(() -> runOnOwnThread(task));
+        }
     }
 
     void checkTimeouts(long nowMs) {
@@ -169,9 +181,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             isDiscardingInput |= exchange.isLast;
             if (match != null && exchange.response == null) {
                 exchange.deadlineMs = loop.getMonotonicTimeMs() + limits.requestTimeoutMs();
-                match.invoke(exchange.head.headers()::get, exchange.takeBody())
-                        .thenAccept(response -> respond(exchange, response));
+                invokeHandler(exchange, match);
             }
+        }
+    }
+
+    private void invokeHandler(Exchange exchange, Router.Match match) {
+        var call = match.prepareCall(exchange.head.headers()::get, exchange.takeBody());
+        Runnable invocation =
+                () -> call.get().thenAccept(response -> runOnOwnThread(() -> respond(exchange, response)));
+        if (loop.isLoopThread()) {
+            invocation.run();
+        } else {
+            loop.execute(invocation);
         }
     }
 
@@ -197,7 +219,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void requestFlush() {
         if (!isFlushRequested) {
             isFlushRequested = true;
-            loop.requestFlush(flushTask);
+            Runnable flushTask = () -> runOnOwnThread(this::flush);
+            if (loop.isLoopThread()) {
+                loop.requestFlush(flushTask);
+            } else {
+                channel.eventLoop().execute(flushTask);
+            }
         }
     }
 
@@ -217,14 +244,39 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         channel.flush();
         boolean hasCapacity = exchanges.size() < HttpLimits.MAX_PIPELINED_REQUEST_COUNT && channel.isWritable();
+        if (isMoving) {
+            return;
+        }
         channel.config().setAutoRead(hasCapacity || isDiscardingInput);
+        if (exchanges.isEmpty() && server.getThreadSelector().shouldMove()) {
+            // In a task of its own, because this flush may be part of a read.
+            channel.eventLoop().execute(() -> runOnOwnThread(this::moveIfIdle));
+        }
+    }
+
+    private void moveIfIdle() {
+        boolean hasUnsentOutput =
+                channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
+        if (isMoving || isDiscardingInput || hasUnsentOutput || !exchanges.isEmpty()) {
+            return;
+        }
+        isMoving = true;
+        channel.config().setAutoRead(false);
+        channel.deregister()
+                .addListener(_ -> server.getThreadSelector()
+                        .selectThread()
+                        .register(channel)
+                        .addListener(_ -> {
+                            isMoving = false;
+                            requestFlush();
+                        }));
     }
 
     private void closeAfter(ChannelFuture lastWrite) {
         isDiscardingInput = true;
         lastWrite.addListener(_ -> {
             channel.shutdownOutput();
-            loop.schedule(LINGER_TIMEOUT_MS, channel::close);
+            channel.eventLoop().schedule(() -> channel.close(), LINGER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
         });
     }
 

@@ -13,19 +13,18 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a {@link Router} over HTTP/1.1, with tokens and limits. Confined to the event loop. */
+/** Serves a {@link Router} over HTTP/1.1, with tokens and limits. Thread-safe; handlers run on the event loop. */
 public final class HttpServer {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int TIMEOUT_CHECKS_PER_REQUEST_TIMEOUT = 10;
@@ -35,11 +34,12 @@ public final class HttpServer {
     private final HttpLimits limits;
     private final Supplier<Authenticator> authenticator;
     private final Metrics metrics;
-    private final Set<HttpConnection> connections = new HashSet<>();
-    private final Int2ObjectOpenHashMap<LongConsumer> responseCounters = new Int2ObjectOpenHashMap<>();
-    private final Map<String, DoubleConsumer> durationHistograms = new HashMap<>();
-    private int pendingRequestCount;
-    private long pendingBodyBytes;
+    private final ThreadSelector threadSelector;
+    private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, LongConsumer> responseCounters = new ConcurrentHashMap<>();
+    private final Map<String, DoubleConsumer> durationHistograms = new ConcurrentHashMap<>();
+    private final AtomicInteger pendingRequestCount = new AtomicInteger();
+    private final AtomicLong pendingBodyBytes = new AtomicLong();
 
     public HttpServer(
             NettyEventLoop loop,
@@ -47,13 +47,24 @@ public final class HttpServer {
             HttpLimits limits,
             Supplier<Authenticator> authenticator,
             Metrics metrics) {
+        this(loop, router, limits, authenticator, metrics, new ThreadSelector(loop));
+    }
+
+    HttpServer(
+            NettyEventLoop loop,
+            Router router,
+            HttpLimits limits,
+            Supplier<Authenticator> authenticator,
+            Metrics metrics,
+            ThreadSelector threadSelector) {
+        this.threadSelector = threadSelector;
         this.loop = loop;
         this.router = router;
         this.limits = limits;
         this.authenticator = authenticator;
         this.metrics = metrics;
         metrics.registerGauge("escrow_http_connections", "Open HTTP connections.", connections::size);
-        metrics.registerGauge("escrow_http_pending_requests", "Requests not yet answered.", () -> pendingRequestCount);
+        metrics.registerGauge("escrow_http_pending_requests", "Requests not yet answered.", pendingRequestCount::get);
         loop.scheduleRepeatedly(limits.requestTimeoutMs() / TIMEOUT_CHECKS_PER_REQUEST_TIMEOUT, this::checkTimeouts);
     }
 
@@ -77,7 +88,11 @@ public final class HttpServer {
     }
 
     public int getPendingRequestCount() {
-        return pendingRequestCount;
+        return pendingRequestCount.get();
+    }
+
+    ThreadSelector getThreadSelector() {
+        return threadSelector;
     }
 
     /** Routes and authorizes a request, and counts it as pending. Throws a {@link Problem} to reject it. */
@@ -86,29 +101,32 @@ public final class HttpServer {
         if (match.getAccess() != Access.PUBLIC) {
             authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), match.getAccess());
         }
-        if (pendingRequestCount >= limits.maxPendingRequestCount()) {
+        if (pendingRequestCount.incrementAndGet() > limits.maxPendingRequestCount()) {
+            pendingRequestCount.decrementAndGet();
             throw createOverloadProblem(limits.maxPendingRequestCount() + " pending requests");
         }
-        pendingRequestCount++;
+
         return match;
     }
 
     boolean reserveBodyBytes(int sizeBytes) {
-        if (pendingBodyBytes + sizeBytes > limits.maxPendingBodyBytes()) {
+        if (pendingBodyBytes.addAndGet(sizeBytes) > limits.maxPendingBodyBytes()) {
+            pendingBodyBytes.addAndGet(-sizeBytes);
             return false;
         }
-        pendingBodyBytes += sizeBytes;
         return true;
     }
 
     void finishRequest(Exchange exchange, int status) {
         responseCounters.computeIfAbsent(status, this::createResponseCounter).accept(1);
         if (exchange.match != null) {
-            pendingRequestCount--;
-            pendingBodyBytes -= exchange.getBodySizeBytes();
+            long nowNs = System.nanoTime();
+            threadSelector.countRequest(nowNs);
+            pendingRequestCount.decrementAndGet();
+            pendingBodyBytes.addAndGet(-exchange.getBodySizeBytes());
             durationHistograms
                     .computeIfAbsent(exchange.match.getPathTemplate(), this::createDurationHistogram)
-                    .accept((System.nanoTime() - exchange.startTimeNs) / 1e9);
+                    .accept((nowNs - exchange.startTimeNs) / 1e9);
         }
     }
 
@@ -151,6 +169,6 @@ public final class HttpServer {
 
     private void checkTimeouts() {
         long nowMs = loop.getMonotonicTimeMs();
-        List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowMs));
+        connections.forEach(connection -> connection.runOnOwnThread(() -> connection.checkTimeouts(nowMs)));
     }
 }

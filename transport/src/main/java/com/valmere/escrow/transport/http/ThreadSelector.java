@@ -1,0 +1,52 @@
+package com.valmere.escrow.transport.http;
+
+import com.valmere.escrow.transport.NettyEventLoop;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Chooses the thread that carries an HTTP connection. Thread-safe.
+ *
+ * <p>At a store's usual rate that is the node's event loop, which spares each request two hand-offs between threads.
+ * Under load, socket calls and parsing would take most of that thread, so connections move to the I/O threads.
+ */
+class ThreadSelector {
+    /** The node's event loop is about a quarter busy at this rate. See journal/sale-path.md. */
+    private static final int BUSY_REQUESTS_PER_SECOND = 4_000;
+
+    private static final int SAMPLES_PER_SECOND = 4;
+    private static final long COOLDOWN_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final NettyEventLoop loop;
+
+    private final AtomicLong requestCount = new AtomicLong();
+    private volatile long sampleStartNs = System.nanoTime();
+    private volatile long busyUntilNs = sampleStartNs;
+
+    ThreadSelector(NettyEventLoop loop) {
+        this.loop = loop;
+    }
+
+    void countRequest(long nowNs) {
+        if (requestCount.incrementAndGet() % (BUSY_REQUESTS_PER_SECOND / SAMPLES_PER_SECOND) == 0) {
+            if (nowNs - sampleStartNs < TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND) {
+                busyUntilNs = nowNs + COOLDOWN_NS;
+            }
+            sampleStartNs = nowNs;
+        }
+    }
+
+    /** Returns whether a connection on the calling thread belongs on another one. */
+    boolean shouldMove() {
+        return loop.hasIoThreads() && isBusy() == loop.isLoopThread();
+    }
+
+    EventLoop selectThread() {
+        return isBusy() ? loop.selectIoThread() : loop.getLoopThread();
+    }
+
+    boolean isBusy() {
+        return System.nanoTime() - busyUntilNs < 0;
+    }
+}
