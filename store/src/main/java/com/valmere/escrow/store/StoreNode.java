@@ -58,7 +58,7 @@ public final class StoreNode implements Node {
         this.uploader = new HistoryUploader(
                 context, new LogHistory(stateMachine), linkResources.gateways()::getGateway, this::handleArchived);
         this.metrics = new StoreMetrics(context.metrics());
-        this.api = new StoreApi(context, replica, linkResources.leases());
+        this.api = new StoreApi(context, replica, stateMachine, linkResources.leases());
     }
 
     /** Restores the node from its disk and joins its group. Call it on the node's event loop. */

@@ -109,7 +109,7 @@ final class Dispatcher {
             return CompletableFuture.completedFuture(Responses.describeOverload("too many requests are in progress"));
         }
         openCallCount++;
-        openBodySizeBytes += call.body().length;
+        openBodySizeBytes += call.getSizeBytes();
         OpenCall open = new OpenCall(call, context.loop().getMonotonicTimeMs() + retryPeriodMs);
         startAttempt(open);
         return open.response;
@@ -167,7 +167,7 @@ final class Dispatcher {
             return;
         }
         openCallCount--;
-        openBodySizeBytes -= open.call.body().length;
+        openBodySizeBytes -= open.call.getSizeBytes();
         if (!remoteCalls.isEmpty()) {
             remoteCalls.remove(open);
         }
@@ -194,8 +194,12 @@ final class Dispatcher {
         }
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
                 .setPathTemplate(call.endpoint().pathTemplate())
-                .addAllPathParameters(call.parameters())
-                .setBody(UnsafeByteOperations.unsafeWrap(call.body()));
+                .addAllPathParameters(call.parameters());
+        if (call.attempt() == null) {
+            forwarded.setBody(UnsafeByteOperations.unsafeWrap(call.body()));
+        } else {
+            forwarded.setAttempt(call.attempt());
+        }
         return rpc.call(
                         remoteLeader,
                         PeerRequest.newBuilder().setCall(forwarded).build(),
@@ -231,6 +235,7 @@ final class Dispatcher {
                                 endpoint,
                                 forwarded.getPathParametersList(),
                                 forwarded.getBody().toByteArray(),
+                                forwarded.hasAttempt() ? forwarded.getAttempt() : null,
                                 sender),
                         0)
                 .thenApply(response -> PeerResponse.newBuilder()

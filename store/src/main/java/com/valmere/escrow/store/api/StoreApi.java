@@ -3,8 +3,12 @@ package com.valmere.escrow.store.api;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.store.link.Leases;
+import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.wire.Attempt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,11 +16,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints of the store API. Any node takes a request, and the leader serves it. */
 public final class StoreApi {
+    private final class EndpointHandler implements Routes.Handler {
+        private final Endpoint endpoint;
+
+        EndpointHandler(Endpoint endpoint) {
+            this.endpoint = endpoint;
+        }
+
+        @Override
+        public Routes.Handler prepareHandler(HttpRequest request) {
+            List<String> names = endpoint.parameterNames();
+            List<String> parameters = names.isEmpty()
+                    ? names
+                    : names.stream().map(request::getPathParameter).toList();
+            OperationType type = endpoint.writeType();
+            Attempt attempt =
+                    type == null ? null : AttemptParser.parseEarly(stateMachine.findCatalog(), type, request.getBody());
+            Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
+            return _ -> dispatcher.dispatchCall(call);
+        }
+
+        @Override
+        public CompletableFuture<HttpResponse> handleRequest(HttpRequest request) {
+            return prepareHandler(request).handleRequest(request);
+        }
+    }
+
     private final NodeContext context;
+    private final StoreStateMachine stateMachine;
     private final List<Endpoint> endpoints = createEndpoints();
     private final Dispatcher dispatcher;
 
-    public StoreApi(NodeContext context, Replica<?> replica, Leases leases) {
+    public StoreApi(NodeContext context, Replica<?> replica, StoreStateMachine stateMachine, Leases leases) {
+        this.stateMachine = stateMachine;
         this.context = context;
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
     }
@@ -25,14 +57,7 @@ public final class StoreApi {
         routes.add(
                 "GET", "/v1/rules", Routes.Access.TILL, _ -> CompletableFuture.completedFuture(Responses.listRules()));
         for (Endpoint endpoint : endpoints) {
-            routes.add(endpoint.method(), endpoint.pathTemplate(), Routes.Access.TILL, request -> {
-                List<String> names = endpoint.parameterNames();
-                List<String> parameters = names.isEmpty()
-                        ? names
-                        : names.stream().map(request::getPathParameter).toList();
-                return dispatcher.dispatchCall(
-                        new Endpoint.Call(endpoint, parameters, request.getBody(), context.id()));
-            });
+            routes.add(endpoint.method(), endpoint.pathTemplate(), Routes.Access.TILL, new EndpointHandler(endpoint));
         }
     }
 
@@ -48,8 +73,12 @@ public final class StoreApi {
     private static List<Endpoint> createEndpoints() {
         List<Endpoint> endpoints = new ArrayList<>();
         for (OperationType type : OperationType.values()) {
-            endpoints.add(createPost(
-                    type.getPath(), (leader, call) -> leader.getWrites().serveWrite(type, call.body())));
+            endpoints.add(new Endpoint(
+                    "POST",
+                    type.getPath(),
+                    List.of(),
+                    type,
+                    (leader, call) -> leader.getWrites().serveWrite(type, call.body(), call.attempt())));
         }
         endpoints.add(
                 createPost("/v1/prefetch", (leader, call) -> leader.getWrites().servePrefetch(call.body())));

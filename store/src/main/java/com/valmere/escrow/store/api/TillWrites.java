@@ -7,10 +7,8 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.OperationParser;
-import com.valmere.escrow.protocol.json.ParsedRequest;
 import com.valmere.escrow.protocol.json.Prefetch;
 import com.valmere.escrow.runtime.NodeContext;
-import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -21,6 +19,7 @@ import com.valmere.escrow.store.wire.LogRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a till's writes on the leader. One that its slices cover takes a single Raft commit. */
 final class TillWrites {
@@ -56,11 +55,11 @@ final class TillWrites {
         this.parser = new OperationParser(state.getCatalog()::findKey);
     }
 
-    CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body) {
-        return serveWrite(
-                type,
-                body,
-                context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs());
+    /** @param attempt the parsed body, or null if it has yet to be parsed */
+    CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
+        long deadlineMs =
+                context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs();
+        return attempt == null ? parseAndSubmit(type, body, deadlineMs) : submitWrite(attempt, deadlineMs);
     }
 
     CompletableFuture<HttpResponse> servePrefetch(byte[] body) {
@@ -79,36 +78,30 @@ final class TillWrites {
                 HttpResponse.ofJson(202, Map.of("mode", link.getMode().getApiName())));
     }
 
-    private CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, long deadlineMs) {
+    private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {
         String code = type == OperationType.GIFT_CARD_ISSUE ? GiftCardCodes.generateCode(context.random()) : null;
-        ParsedRequest parsed = parser.parseRequest(type, body, code);
-        if (!state.hasConnected()) {
-            throw new UnavailableException("this store has not yet connected to a hub for the first time");
+        Attempt attempt = AttemptParser.parseAttempt(state.getCatalog(), type, body, code);
+        if (attempt.getUnknownSkusCount() > 0
+                && mayLearnSkus(attempt)
+                && context.loop().getMonotonicTimeMs() < deadlineMs) {
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            context.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> delay.complete(null));
+            return delay.thenCompose(_ -> parseAndSubmit(type, body, deadlineMs));
         }
-        Attempt.Builder attempt = Attempt.newBuilder()
-                .setRequest(RequestCodec.encodeRequest(parsed.request()))
-                .setFingerprint(parsed.fingerprint());
-        if (code != null) {
-            attempt.setGiftCardCode(code);
-        }
-        if (!parsed.unknownSkus().isEmpty()) {
-            if (mayLearnSkus(parsed) && context.loop().getMonotonicTimeMs() < deadlineMs) {
-                CompletableFuture<Void> delay = new CompletableFuture<>();
-                context.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> delay.complete(null));
-                return delay.thenCompose(_ -> serveWrite(type, body, deadlineMs));
-            }
-            attempt.addAllUnknownSkus(parsed.unknownSkus());
-        }
+        return submitWrite(attempt, deadlineMs);
+    }
+
+    private CompletableFuture<HttpResponse> submitWrite(Attempt attempt, long deadlineMs) {
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
     }
 
     /** A refusal is final, so it waits for the items that were created during a cut. */
-    private boolean mayLearnSkus(ParsedRequest parsed) {
-        return parsed.unknownSkus().stream()
+    private boolean mayLearnSkus(Attempt attempt) {
+        return attempt.getUnknownSkusList().stream()
                 .allMatch(sku -> link.isCatchingUp(Skus.getShard(sku, context.shardCount())));
     }
 
-    private CompletableFuture<HttpResponse> handleResult(Attempt.Builder attempt, Result result, long deadlineMs) {
+    private CompletableFuture<HttpResponse> handleResult(Attempt attempt, Result result, long deadlineMs) {
         return switch (result) {
             case Result.Recorded recorded -> CompletableFuture.completedFuture(answerRecorded(recorded));
             case Result.Rejected rejected -> CompletableFuture.completedFuture(Responses.describeRejection(rejected));
@@ -123,11 +116,10 @@ final class TillWrites {
         };
     }
 
-    private CompletableFuture<HttpResponse> awaitBorrow(
-            Attempt.Builder attempt, Result.NeedsBorrow shortage, long deadlineMs) {
+    private CompletableFuture<HttpResponse> awaitBorrow(Attempt attempt, Result.NeedsBorrow shortage, long deadlineMs) {
         long startTimeMs = context.loop().getMonotonicTimeMs();
         return waitingSales
-                .awaitBorrow(attempt, shortage, deadlineMs)
+                .awaitBorrow(attempt.toBuilder(), shortage, deadlineMs)
                 .thenCompose(result -> handleResult(attempt, result, deadlineMs))
                 .thenApply(response -> {
                     long waitMs = context.loop().getMonotonicTimeMs() - startTimeMs;

@@ -45,7 +45,8 @@ final class WaitingSales {
         WaitingSale first = saleByIdentity.get(identity);
         if (first != null) {
             // Once the first request has an outcome, the duplicate is a replay or a conflict.
-            return first.result.thenCompose(_ -> submitter.submitAttempt(attempt.setIsFinal(true)));
+            return first.result.thenCompose(
+                    _ -> submitter.submitAttempt(attempt.setIsFinal(true).build()));
         }
         if (saleByIdentity.size() >= MAX_WAITING_COUNT) {
             return CompletableFuture.completedFuture(Result.Rejected.QUEUE_FULL);
@@ -97,7 +98,7 @@ final class WaitingSales {
             isRetrying = true;
             attempt.setDenials(
                     KeyQuantities.newBuilder().addAllKeys(denials.keySet()).addAllQuantities(denials.values()));
-            submitter.submitAttempt(attempt).whenComplete(this::handleResult);
+            submitter.submitAttempt(attempt.build()).whenComplete(this::handleResult);
         }
 
         void handleResult(@Nullable Result attemptResult, @Nullable Throwable failure) {

@@ -17,6 +17,9 @@ import java.util.Arrays;
  *
  * <p>An entry of an all-digit sku holds its length and its value. An entry of any other sku is negative, and holds the
  * length and the offset of its UTF-8 bytes in one shared array.
+ *
+ * <p>Confined to the event loop, except for {@link #findKey}. On another thread it may miss an item that is being added,
+ * but it never returns a wrong key, because it compares the whole sku with an entry, and entries never change.
  */
 public final class Catalog {
     public static final long UNKNOWN_ITEM = -1;
@@ -27,14 +30,15 @@ public final class Catalog {
     private static final long NOT_NUMERIC = -1;
 
     private final int[] itemCounts;
-    private long[] entryByKey = LongArrays.EMPTY_ARRAY;
-    private byte[] text = ByteArrays.EMPTY_ARRAY;
+    private volatile long[] entryByKey = LongArrays.EMPTY_ARRAY;
+    private volatile byte[] text = ByteArrays.EMPTY_ARRAY;
     private int textSizeBytes;
 
-    /** A hash table with linear probing. A slot holds an item key plus one, or 0. */
-    private int[] slots = new int[16];
-
-    private int totalItemCount;
+    /**
+     * A hash table with linear probing, longer than the highest key. A slot is 0, or holds a key plus one in the bits
+     * that index the table and the sku's hash in the others, so that a probe rarely reads another item's entry.
+     */
+    private volatile int[] slots = new int[16];
 
     Catalog(int shardCount) {
         this.itemCounts = new int[shardCount];
@@ -59,15 +63,24 @@ public final class Catalog {
     /** Returns the key of {@code sku} in any spelling, or {@link #UNKNOWN_ITEM}. */
     public long findKey(String sku) {
         long number = encodeNumber(sku);
-        if (number == NOT_NUMERIC) {
-            return findTextKey(sku.getBytes(UTF_8));
+        byte[] bytes = number == NOT_NUMERIC ? sku.getBytes(UTF_8) : ByteArrays.EMPTY_ARRAY;
+        int hash = number == NOT_NUMERIC ? hashText(bytes, 0, bytes.length) : hashNumber(number);
+        int[] table = slots;
+        long[] entries = entryByKey;
+        int mask = table.length - 1;
+        for (int index = hash & mask; table[index] != 0; index = (index + 1) & mask) {
+            int slot = table[index];
+            int key = (slot & mask) - 1;
+            if ((slot & ~mask) == (hash & ~mask)
+                    && key >= 0
+                    && key < entries.length
+                    && (number == NOT_NUMERIC
+                            ? hasText(entries[key], bytes)
+                            : canonicalizeEntry(entries[key]) == canonicalizeEntry(number))) {
+                return key;
+            }
         }
-        long canonical = canonicalizeEntry(number);
-        int slot = getFirstSlot(Long.hashCode(HashCommon.mix(canonical)));
-        while (slots[slot] != 0 && canonicalizeEntry(entryByKey[slots[slot] - 1]) != canonical) {
-            slot = getNextSlot(slot);
-        }
-        return slots[slot] - 1L;
+        return UNKNOWN_ITEM;
     }
 
     /** Returns the sku as it was imported. */
@@ -104,17 +117,11 @@ public final class Catalog {
         };
     }
 
-    private long findTextKey(byte[] sku) {
-        int slot = getFirstSlot(hashText(sku, 0, sku.length));
-        while (slots[slot] != 0 && !hasText(entryByKey[slots[slot] - 1], sku)) {
-            slot = getNextSlot(slot);
-        }
-        return slots[slot] - 1L;
-    }
-
     private boolean hasText(long entry, byte[] sku) {
+        byte[] bytes = text;
         int offset = (int) entry;
-        return entry < 0 && Arrays.equals(text, offset, offset + getLength(entry), sku, 0, sku.length);
+        int endOffset = offset + getLength(entry);
+        return entry < 0 && endOffset <= bytes.length && Arrays.equals(bytes, offset, endOffset, sku, 0, sku.length);
     }
 
     private long addText(byte[] sku) {
@@ -129,33 +136,33 @@ public final class Catalog {
         int key = Math.toIntExact(Keys.ofItem(itemCounts[shard - 1]++, shard, itemCounts.length));
         entryByKey = LongArrays.grow(entryByKey, key + 1);
         entryByKey[key] = entry;
-        if (++totalItemCount > slots.length / 5 * 4) {
-            int[] oldSlots = slots;
-            slots = new int[2 * oldSlots.length];
-            Arrays.stream(oldSlots).filter(slot -> slot != 0).forEach(slot -> insertKey(slot - 1));
+        if (key >= slots.length / 5 * 4) {
+            growTable(Math.max(2 * slots.length, HashCommon.nextPowerOfTwo(key + key / 4 + 8)));
         }
-        insertKey(key);
+        insertKey(slots, key);
         return key;
     }
 
-    private void insertKey(int key) {
+    private void growTable(int capacity) {
+        int[] table = new int[capacity];
+        int oldMask = slots.length - 1;
+        Arrays.stream(slots).filter(slot -> slot != 0).forEach(slot -> insertKey(table, (slot & oldMask) - 1));
+        slots = table;
+    }
+
+    private void insertKey(int[] table, int key) {
         long entry = entryByKey[key];
-        int hash = entry < 0
-                ? hashText(text, (int) entry, getLength(entry))
-                : Long.hashCode(HashCommon.mix(canonicalizeEntry(entry)));
-        int slot = getFirstSlot(hash);
-        while (slots[slot] != 0) {
-            slot = getNextSlot(slot);
+        int hash = entry < 0 ? hashText(text, (int) entry, getLength(entry)) : hashNumber(entry);
+        int mask = table.length - 1;
+        int index = hash & mask;
+        while (table[index] != 0) {
+            index = (index + 1) & mask;
         }
-        slots[slot] = key + 1;
+        table[index] = (hash & ~mask) | (key + 1);
     }
 
-    private int getFirstSlot(int hash) {
-        return HashCommon.mix(hash) & (slots.length - 1);
-    }
-
-    private int getNextSlot(int slot) {
-        return (slot + 1) & (slots.length - 1);
+    private static int hashNumber(long entry) {
+        return (int) HashCommon.murmurHash3(canonicalizeEntry(entry));
     }
 
     private static int hashText(byte[] bytes, int offset, int length) {
@@ -163,7 +170,7 @@ public final class Catalog {
         for (int i = offset; i < offset + length; i++) {
             hash = hash * 257 + bytes[i];
         }
-        return hash;
+        return HashCommon.murmurHash3(hash);
     }
 
     private static long encodeNumber(String sku) {

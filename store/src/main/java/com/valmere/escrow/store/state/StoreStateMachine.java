@@ -22,7 +22,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     private final int store;
     private final int shardCount;
     private final LogFiles files;
-    private @Nullable StoreState state;
+    private volatile @Nullable StoreState state;
 
     public StoreStateMachine(int store, int shardCount, LogFiles files) {
         if (shardCount > StoreState.MAX_SHARD_COUNT) {
@@ -36,10 +36,17 @@ public final class StoreStateMachine implements StateMachine<Result> {
 
     /** Returns the current state. Restoring a snapshot, which never happens on a leader, replaces the object. */
     public StoreState getState() {
-        if (state == null) {
+        StoreState current = state;
+        if (current == null) {
             throw new IllegalStateException("the state has not been restored");
         }
-        return state;
+        return current;
+    }
+
+    /** Returns null while a snapshot is being restored. Thread-safe. */
+    public @Nullable Catalog findCatalog() {
+        StoreState current = state;
+        return current == null ? null : current.getCatalog();
     }
 
     public boolean hasState() {
@@ -101,8 +108,8 @@ public final class StoreStateMachine implements StateMachine<Result> {
     }
 
     private void discardState() throws IOException {
-        if (state != null) {
-            state.getLog().closeLog();
+        if (hasState()) {
+            getState().getLog().closeLog();
             state = null;
         }
     }

@@ -1,0 +1,45 @@
+package com.valmere.escrow.store.api;
+
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.json.InvalidRequestException;
+import com.valmere.escrow.protocol.json.OperationParser;
+import com.valmere.escrow.protocol.json.ParsedRequest;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.Catalog;
+import com.valmere.escrow.store.wire.Attempt;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the body of a write into an attempt. Thread-safe. */
+final class AttemptParser {
+    private AttemptParser() {}
+
+    /** @param giftCardCode the code of the card that a gift-card issue creates; null for any other type */
+    static Attempt parseAttempt(Catalog catalog, OperationType type, byte[] body, @Nullable String giftCardCode) {
+        ParsedRequest parsed = new OperationParser(catalog::findKey).parseRequest(type, body, giftCardCode);
+        Attempt.Builder attempt = Attempt.newBuilder()
+                .setRequest(RequestCodec.encodeRequest(parsed.request()))
+                .setFingerprint(parsed.fingerprint());
+        if (giftCardCode != null) {
+            attempt.setGiftCardCode(giftCardCode);
+        }
+        if (!parsed.unknownSkus().isEmpty()) {
+            attempt.addAllUnknownSkus(parsed.unknownSkus());
+        }
+        return attempt.build();
+    }
+
+    /**
+     * Parses on whichever node and thread received the request, to spare the leader's event loop. An item's key is the
+     * same on every node, but only the leader's loop may conclude that an item is unknown, or generate a code.
+     *
+     * @return null if the leader must parse the body itself
+     * @throws InvalidRequestException if the body is malformed
+     */
+    static @Nullable Attempt parseEarly(@Nullable Catalog catalog, OperationType type, byte[] body) {
+        if (catalog == null || type == OperationType.GIFT_CARD_ISSUE) {
+            return null;
+        }
+        Attempt attempt = parseAttempt(catalog, type, body, null);
+        return attempt.getUnknownSkusCount() == 0 ? attempt : null;
+    }
+}
