@@ -238,11 +238,13 @@ public final class StoreState {
     }
 
     Snapshot captureSnapshot() {
-        StoreSnapshot head = StoreSnapshot.newBuilder()
-                .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+        StoreSnapshot.Builder builder = StoreSnapshot.newBuilder();
+        if (seed.getEpoch() > 0) {
+            builder.setSeed(seed);
+        }
+        StoreSnapshot head = builder.setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setRetentionTimeMs(retentionTimeMs)
                 .setArchivedPosition(archivedPosition)
-                .setSeed(seed)
                 .addAllSessions(sessions.stream().map(Session::captureSnapshot).toList())
                 .addAllSpending(spending.stream()
                         .map(UnreflectedSpending::captureSnapshot)
