@@ -57,6 +57,7 @@ public final class ProcessChain implements Chain {
     private final EventLoopGroup loops;
     private final List<ChainClient> clients = new ArrayList<>();
     private @Nullable TemporaryCluster temporaryCluster;
+    private @Nullable LinkCommands linkCommands;
 
     /** Connects to the running deployment in {@code root}, with {@code threadCount} event loops. */
     public ProcessChain(Path root, int threadCount) throws IOException {
@@ -104,6 +105,15 @@ public final class ProcessChain implements Chain {
             cluster.close();
             throw e;
         }
+    }
+
+    /** Makes {@link #setCut} run {@code commands}. */
+    public void setLinkCommands(LinkCommands commands) {
+        linkCommands = commands;
+    }
+
+    public boolean hasLinkCommands() {
+        return linkCommands != null;
     }
 
     /** Returns control over the chain's processes and links, which only a local cluster offers. */
@@ -165,7 +175,9 @@ public final class ProcessChain implements Chain {
             return;
         }
         try {
-            if (isCut) {
+            if (linkCommands != null) {
+                linkCommands.setCut(stores, isCut);
+            } else if (isCut) {
                 getLocalCluster().getLinks().cutStores(stores);
             } else {
                 getLocalCluster().getLinks().healStores(stores);

@@ -18,7 +18,7 @@ public record Load(Traffic traffic, List<Integer> stores, Pacing pacing, Window 
     /** A busier store is divided among several threads. */
     private static final int OPERATIONS_PER_SECOND_PER_GROUP = 10_000;
 
-    private static final int TILLS_PER_GROUP = 64;
+    private static final int TILLS_PER_GROUP = 32;
 
     /** Sends the load to the chain's stores. The future completes when every operation has its outcome. */
     public CompletableFuture<LoadResult> start(Chain chain) {

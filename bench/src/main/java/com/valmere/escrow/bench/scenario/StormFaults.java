@@ -11,30 +11,19 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What a storm does to the chain.
+ * What a storm does to the chain. On one with link commands, nothing is shaped or killed.
  *
  * @param link the shape of the cut-off stores' links
  * @param cutsHub whether the stores are those of one region, and lose its hub with them
  * @param killDelay the time from the heal to the kill of a shard leader and a store leader; zero kills nothing
- * @param commands replace the local cluster's proxy, for a chain on other machines; nothing is shaped or killed then
  */
-public record StormFaults(
-        int cutStoreCount,
-        LinkShape link,
-        boolean cutsHub,
-        Duration killDelay,
-        @Nullable LinkCommands commands) {
+public record StormFaults(int cutStoreCount, LinkShape link, boolean cutsHub, Duration killDelay) {
     /** The checks read hub 1, so the storm spares it. */
     private static final int CUT_HUB = 3;
 
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
-
-    /** Shell commands. Each gets the stores as a comma-separated list in the environment variable STORES. */
-    public record LinkCommands(String cut, String heal) {}
 
     List<Integer> selectStores(ProcessChain chain) {
         List<Integer> stores = CheckedRun.listStores(chain).stream()
@@ -49,11 +38,10 @@ public record StormFaults(
     }
 
     void cutLinks(ProcessChain chain, List<Integer> stores) throws IOException {
-        if (commands != null) {
-            runCommand(commands.cut(), stores);
+        chain.setCut(stores, true);
+        if (chain.hasLinkCommands()) {
             return;
         }
-        chain.setCut(stores, true);
         chain.getLocalCluster()
                 .getLinks()
                 .setShape(stores.stream().map(LinkEnd::ofStore).toList(), link);
@@ -66,8 +54,8 @@ public record StormFaults(
     }
 
     void healLinks(ProcessChain chain, List<Integer> stores) throws IOException {
-        if (commands != null) {
-            runCommand(commands.heal(), stores);
+        if (chain.hasLinkCommands()) {
+            chain.setCut(stores, false);
         } else {
             chain.getLocalCluster().getLinks().healAll();
         }
@@ -75,7 +63,7 @@ public record StormFaults(
 
     /** Kills the leaders of {@code store} and of its home shard, and restarts them as a service manager would. */
     void killLeaders(ProcessChain chain, int store, Consumer<String> progress) throws IOException {
-        if (killDelay.isZero() || commands != null) {
+        if (killDelay.isZero() || chain.hasLinkCommands()) {
             return;
         }
         long killTimeNs = chain.getTimeNs() + killDelay.toNanos();
@@ -87,14 +75,5 @@ public record StormFaults(
         progress.accept("Killed " + leaders + ".");
         chain.sleep(RESTART_DELAY);
         cluster.startNodes(leaders);
-    }
-
-    private static void runCommand(String command, List<Integer> stores) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();
-        builder.environment().put("STORES", stores.stream().map(String::valueOf).collect(Collectors.joining(",")));
-        int exitCode = builder.start().onExit().join().exitValue();
-        if (exitCode != 0) {
-            throw new CommandException("'" + command + "' exited with code " + exitCode);
-        }
     }
 }

@@ -1,15 +1,16 @@
 package com.valmere.escrow.cli.bench;
 
+import com.valmere.escrow.bench.chain.LinkCommands;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.cli.Converters;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
 /** The options that choose between a running chain and a temporary one. */
 final class ChainSelection {
-    /** One thread offers about 40,000 sales a second. */
     static final int DEFAULT_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
     @Option(
@@ -41,10 +42,34 @@ final class ChainSelection {
             description = "The threads that send load. Default: a quarter of the cores, at most 8.")
     private int threadCount = DEFAULT_THREAD_COUNT;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable LinkCommandOptions linkCommands;
+
+    private static final class LinkCommandOptions {
+        @Option(
+                names = "--cut-command",
+                paramLabel = "COMMAND",
+                required = true,
+                description =
+                        "For a chain on other machines: a shell command that cuts off the stores that the variable STORES lists.")
+        String cut;
+
+        @Option(
+                names = "--heal-command",
+                paramLabel = "COMMAND",
+                required = true,
+                description = "The command that heals them. A storm counts from its exit.")
+        String heal;
+    }
+
     /** A running chain keeps its own number of stores. */
     ProcessChain openChain(int storeCount) throws IOException {
-        return directory != null
+        ProcessChain chain = directory != null
                 ? new ProcessChain(directory, threadCount)
                 : ProcessChain.startTemporary(workDirectory, storeCount, shardCount, threadCount);
+        if (linkCommands != null) {
+            chain.setLinkCommands(new LinkCommands(linkCommands.cut, linkCommands.heal));
+        }
+        return chain;
     }
 }

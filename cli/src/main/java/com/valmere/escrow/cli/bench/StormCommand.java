@@ -10,7 +10,6 @@ import com.valmere.escrow.cluster.proxy.LinkShape;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,23 +23,6 @@ import picocli.CommandLine.Option;
             "  escrow bench storm --stores 6 --link-mbit 3 --link-rtt-ms 600"
         })
 final class StormCommand extends ScenarioCommand {
-    private static final class LinkCommandOptions {
-        @Option(
-                names = "--cut-command",
-                paramLabel = "COMMAND",
-                required = true,
-                description =
-                        "For a chain on other machines: a shell command that cuts off the stores that the variable STORES lists.")
-        String cut;
-
-        @Option(
-                names = "--heal-command",
-                paramLabel = "COMMAND",
-                required = true,
-                description = "The command that heals them. Times count from its exit.")
-        String heal;
-    }
-
     @Option(
             names = "--stores",
             paramLabel = "N",
@@ -100,9 +82,6 @@ final class StormCommand extends ScenarioCommand {
             description = "How long after the heal latency is measured. Default: ${DEFAULT-VALUE}.")
     private Duration duration;
 
-    @ArgGroup(exclusive = false)
-    private @Nullable LinkCommandOptions linkCommands;
-
     @Mixin
     private PeakTrafficOptions traffic;
 
@@ -120,8 +99,7 @@ final class StormCommand extends ScenarioCommand {
                                     .size(),
                     new LinkShape(linkRoundTripMs, linkRate),
                     cutsHub,
-                    killDelay,
-                    linkCommands == null ? null : new StormFaults.LinkCommands(linkCommands.cut, linkCommands.heal));
+                    killDelay);
             return new StormScenario(traffic.createSettings(chain), operationCount, duration, faults)
                     .run(chain, this::printProgress);
         }

@@ -17,13 +17,17 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Writes operations as the API shows them. The {@code Fields} methods write members into an object that the caller has
  * started, so that the caller can add its own. Holds no state, so it is as thread-safe as its functions.
  */
 public final class OperationWriter {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    /** The default pool of buffers is one deque, for which all threads contend. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     private final LongFunction<String> skuOfKey;
     private final Function<Operation.GiftCardAmount, String> codeOfGiftCard;
