@@ -68,13 +68,6 @@ record ConvergenceCheck(
                 P1.check(card.path("balance").asLong(-1) == balance, "%s should have %d: %s", key, balance, card);
             }
         });
-        for (JsonNode hub : client.runAudit(hubNodes.getFirst(), "")) {
-            boolean isClean = hub.get("error").isNull()
-                    && hub.get("difference_count").asInt()
-                                    + hub.get("pending_gift_card_count").asInt()
-                            == 0;
-            P1.check(isClean, "the audit is not clean: %s", hub);
-        }
     }
 
     /** Returns the stores that are not yet connected, merged and archived, as they and each hub report it. */
@@ -136,12 +129,15 @@ record ConvergenceCheck(
         List<JsonNode> hubs;
         do {
             simulator.runFor(POLL_INTERVAL_MS);
-            JsonNode audit =
-                    client.await(Request.ofWrite(hubNodes, "PUT", "/v1/audits/at-" + simulator.getTimeMs(), Map.of()));
-            P1.check(simulator.getTimeMs() < deadlineMs, "no audit finishes: %s", audit);
-            hubs = audit.required("hubs").valueStream().toList();
-        } while (hubs.isEmpty() || hubs.stream().anyMatch(hub -> hub.hasNonNull("error")));
-        hubs.forEach(hub -> P1.check(hub.required("difference_count").asLong() == 0, "the audit finds %s", hub));
+            hubs = client.runAudit(hubNodes.getFirst(), "").valueStream().toList();
+            P1.check(simulator.getTimeMs() < deadlineMs, "no audit finishes: %s", hubs);
+        } while (hubs.stream().anyMatch(hub -> hub.hasNonNull("error")));
+        hubs.forEach(hub -> P1.check(
+                hub.required("difference_count").asLong()
+                                + hub.required("pending_gift_card_count").asLong()
+                        == 0,
+                "the audit finds %s",
+                hub));
     }
 
     private void checkStore(int store) {

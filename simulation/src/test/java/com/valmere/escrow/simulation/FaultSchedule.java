@@ -55,6 +55,7 @@ final class FaultSchedule {
                 new FaultKind("flap site", Scope.NONE, 30_000, networkFaults::flapSite),
                 new FaultKind("stall bulk channel", Scope.NONE, 30_000, networkFaults::stallBulkChannel),
                 new FaultKind("hold messages", Scope.NONE, 8_000, networkFaults::holdMessages),
+                new FaultKind("throttle site", Scope.NONE, 30_000, networkFaults::throttleSite),
                 new FaultKind("degrade store links", Scope.NONE, 30_000, _ -> networkFaults.degradeLinks(false)),
                 new FaultKind("degrade all links", Scope.CHAIN, 15_000, _ -> networkFaults.degradeLinks(true)),
                 new FaultKind("cut from group", Scope.NODE, 10_000, networkFaults::cutFromGroup),
@@ -70,7 +71,12 @@ final class FaultSchedule {
                 new FaultKind("fill disk", Scope.NODE, 8_000, nodeFaults::fillDisk),
                 new FaultKind("wipe disk", Scope.NODE, 3_000, nodeFaults::wipeDisk),
                 new FaultKind("back up or restore disk", Scope.NODE, 3_000, nodeFaults::backUpOrRestoreDisk),
-                new FaultKind("flip bit", Scope.NODE, 3_000, nodeFaults::flipBit))) {
+                new FaultKind(
+                        "restore old disk while peer is down",
+                        Scope.GROUP,
+                        12_000,
+                        nodeFaults::restoreOldDiskWhilePeerIsDown),
+                new FaultKind("flip bits", Scope.NODE, 3_000, nodeFaults::flipBits))) {
             if (random.nextBoolean()) {
                 kinds.add(kind);
             }

@@ -167,7 +167,7 @@ final class HubWorkload {
     /** An audit under faults may fail to finish, but must never find a difference. */
     private void startAudit() {
         send(
-                Request.ofWrite(hubNodes, "PUT", "/v1/audits/" + auditCount++, Map.of()),
+                Request.ofWrite(hubNodes, "PUT", "/v1/audits/under-faults-" + auditCount++, Map.of()),
                 answer -> answer.body()
                         .required("hubs")
                         .forEach(hub ->

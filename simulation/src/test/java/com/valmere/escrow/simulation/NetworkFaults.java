@@ -98,6 +98,18 @@ final class NetworkFaults {
         return () -> network.setConditions(SimulatedCluster::getDefaultConditions);
     }
 
+    /** Gives a site's links a long round trip, and so little bandwidth that queues build up. */
+    Runnable throttleSite(NodeId node) {
+        LinkConditions slowLink = LinkConditions.LOCAL
+                .withRoundTripMs(random.nextLong(1_500))
+                .withBytesPerSecond(random.nextLong(500, 5_000));
+        Predicate<NodeId> site = getSite(node);
+        network.setConditions((sender, recipient) -> site.test(sender) == site.test(recipient)
+                ? SimulatedCluster.getDefaultConditions(sender, recipient)
+                : slowLink);
+        return () -> network.setConditions(SimulatedCluster::getDefaultConditions);
+    }
+
     private static Predicate<NodeId> getSite(NodeId node) {
         return other -> other.role() == node.role()
                 && (node.role() == NodeId.Role.STORE

@@ -1,5 +1,7 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.replication.log.CorruptLogException;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.NodeHaltedException;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -12,18 +14,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Faults of processes, clocks and disks. Each method starts one at a node, and returns the action that ends it.
  *
  * <p>The promises assume that a group loses the disk of one node at a time, so a group gets no second loss until that
- * node is ready again. A node may halt only if its disk is full or corrupt.
+ * node is ready again. A node may halt only if its disk is full or its Raft log is corrupt.
  */
 final class NodeFaults {
     private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(3).toMillis();
+    private static final long MAX_BACKUP_AGE_MS = 4_000;
     private static final long RESTART_DELAY_MS = 1_000;
 
     private final Simulator simulator;
@@ -32,6 +37,7 @@ final class NodeFaults {
     private final Map<NodeId, SimulatedDisk> backups = new HashMap<>();
     private final Set<NodeId> fullNodes = new HashSet<>();
     private final Set<NodeId> corruptNodes = new HashSet<>();
+    private final Set<NodeId> restoringNodes = new HashSet<>();
     private final Set<NodeId> skewedNodes = new HashSet<>();
 
     NodeFaults(Simulator simulator, SimulatedCluster cluster) {
@@ -112,22 +118,47 @@ final class NodeFaults {
         return damageDisk(node, host -> host.replaceDisk(backup));
     }
 
-    Runnable flipBit(NodeId node) {
-        return damageDisk(node, host -> {
-            corruptNodes.add(node);
-            SimulatedDisk disk = host.getDisk();
-            List<String> paths = disk.listAllPaths();
-            String path = paths.get(random.nextInt(paths.size()));
-            try {
-                // Logs are preallocated, so a uniform offset would mostly miss their content.
-                long sizeBits = Math.min(disk.getSizeBytes(path), 1L << random.nextInt(4, 20)) * Byte.SIZE;
-                if (sizeBits > 0) {
-                    disk.flipBit(path, random.nextLong(sizeBits));
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+    /**
+     * The hard case of an old disk: two nodes commit while the third is down; both stop; one of them comes back with a
+     * copy from before, together with the third. The one node that has everything comes back last.
+     */
+    Runnable restoreOldDiskWhilePeerIsDown(NodeId node) {
+        if (!isGroupIntact(node)) {
+            return () -> {};
+        }
+        List<NodeId> peers = node.getGroupMembers().stream()
+                .filter(member -> !member.equals(node))
+                .toList();
+        SimulatedHost host = simulator.getHost(node);
+        SimulatedDisk backup = host.getDisk().copy();
+        restoringNodes.add(node);
+        crashNode(peers.getFirst());
+        EventLoop.Timer restore = simulator.schedule(random.nextLong(MAX_BACKUP_AGE_MS), () -> {
+            crashNode(peers.getLast());
+            host.crash();
+            host.replaceDisk(backup);
+            cluster.startNode(node);
+            cluster.startNodeIfStopped(peers.getFirst());
         });
+        return () -> {
+            restore.cancel();
+            restoringNodes.remove(node);
+            node.getGroupMembers().forEach(cluster::startNodeIfStopped);
+        };
+    }
+
+    /** Flips a bit in each of several files, under the running process or across a restart. */
+    Runnable flipBits(NodeId node) {
+        if (!isGroupIntact(node)) {
+            return () -> {};
+        }
+        corruptNodes.add(node);
+        SimulatedDisk disk = simulator.getHost(node).getDisk();
+        double fileShare = random.nextDouble();
+        disk.listAllPaths().stream()
+                .filter(_ -> random.nextDouble() < fileShare)
+                .forEach(path -> flipBit(disk, path));
+        return random.nextBoolean() ? crashNode(node) : () -> {};
     }
 
     /** Destroys all three disks of a store, and its backups. The nodes stay down. */
@@ -140,10 +171,28 @@ final class NodeFaults {
         }
     }
 
+    private void flipBit(SimulatedDisk disk, String path) {
+        try {
+            // Logs are preallocated, so a uniform offset would mostly miss their content.
+            long sizeBits = Math.min(disk.getSizeBytes(path), 1L << random.nextInt(4, 20)) * Byte.SIZE;
+            if (sizeBits > 0) {
+                disk.flipBit(path, random.nextLong(sizeBits));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Corruption may stay unnoticed, so the peers of a corrupt node never lose their disks. */
+    private boolean isGroupIntact(NodeId node) {
+        return node.getGroupMembers().stream()
+                .allMatch(member -> cluster.isReady(member)
+                        && !restoringNodes.contains(member)
+                        && (member.equals(node) || !corruptNodes.contains(member)));
+    }
+
     private Runnable damageDisk(NodeId node, Consumer<SimulatedHost> damage) {
-        boolean isGroupIntact = node.getGroupMembers().stream()
-                .allMatch(member -> member.equals(node) || (cluster.isReady(member) && !corruptNodes.contains(member)));
-        if (!isGroupIntact || !cluster.isReady(node)) {
+        if (!isGroupIntact(node)) {
             return () -> {};
         }
         Runnable restart = crashNode(node);
@@ -152,7 +201,10 @@ final class NodeFaults {
     }
 
     private void handleHalt(NodeHaltedException halt) {
-        if (!hasFaultyDisk(halt.getNode())) {
+        boolean isDiskFailure = Stream.<Throwable>iterate(halt, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> String.valueOf(cause.getMessage()).contains("No space left on device")
+                        || (cause instanceof CorruptLogException && corruptNodes.contains(halt.getNode())));
+        if (!isDiskFailure) {
             throw halt;
         }
         simulator.schedule(RESTART_DELAY_MS, () -> cluster.startNodeIfStopped(halt.getNode()));
