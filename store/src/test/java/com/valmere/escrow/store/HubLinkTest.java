@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.LinkConditions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,24 @@ class HubLinkTest {
         assertThat(store.getMergedTotals(milk).spent).isEqualTo(1_005);
         assertThat(store.getMergedTotals(milk).retained).isEqualTo(5);
         assertThat(shard.epoch).isEqualTo(2);
+    }
+
+    @Test
+    void aStoreThatLostAllItsDisksRecordsNothing() throws IOException {
+        store.sellItem("milk", 1);
+        store.getMergedTotals(milk);
+        for (NodeId member : StoreFixture.MEMBERS) {
+            store.getHost(member).crash();
+            store.getHost(member).wipeDisk();
+            RaftReplicaFactory.formatDisk(store.getHost(member).getDisk(), member);
+        }
+        StoreFixture.MEMBERS.forEach(store::startNode);
+        store.waitForMode("partitioned");
+
+        assertThat(store.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 5))
+                        .status())
+                .isEqualTo(503);
+        assertThat(store.sellItem("milk", 1).status()).isEqualTo(503);
     }
 
     @Test

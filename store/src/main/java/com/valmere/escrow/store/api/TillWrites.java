@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.Prefetch;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -92,6 +93,9 @@ final class TillWrites {
     }
 
     private CompletableFuture<HttpResponse> submitWrite(Attempt attempt, long deadlineMs) {
+        if (!state.hasConnected()) {
+            throw new UnavailableException("this store has not yet connected to a hub for the first time");
+        }
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
     }
 
