@@ -72,7 +72,7 @@ final class ClusterUpCommand extends BaseCommand {
         Deployment deployment = directory.readDeployment();
         getOutput()
                 .printf(
-                        "The cluster is up: %d stores and 3 hubs of %d shards, in %d nodes.%n"
+                        "The cluster is up. Stores: %d. Shards: %d. Nodes: %d.%n"
                                 + "Console: %s/%nURLs and tokens: escrow cluster status --dir %s --json%n",
                         deployment.getStores().size(),
                         deployment.settings().shardCount(),

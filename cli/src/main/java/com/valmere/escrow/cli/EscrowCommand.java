@@ -2,6 +2,7 @@ package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cli.bench.BenchCommand;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -17,7 +18,9 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         sortSynopsis = false,
         footerHeading = "%nExamples:%n",
-        subcommands = {
+        footer = {"  escrow demo", "  escrow cluster up --dir /tmp/chain", "  escrow import --help"})
+public final class EscrowCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             ImportCommand.class,
@@ -31,18 +34,27 @@ import picocli.CommandLine.ScopeType;
             CredentialsCommand.class,
             MetricsTargetsCommand.class,
             BenchCommand.class,
-            CommandLine.HelpCommand.class,
-        },
-        footer = {"  escrow demo", "  escrow cluster up --dir /tmp/chain", "  escrow import --help"})
-public final class EscrowCommand {
+            CommandLine.HelpCommand.class);
+
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Reading the annotations of every subcommand would take longer than a short command itself.
+        List<Class<?>> namedSubcommands = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands)
+                .execute(arguments));
     }
 
     /** Returns a parser with every subcommand. Tests run it in their own process. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new EscrowCommand())
-                .registerConverter(NodeId.class, Converters::parseNodeId)
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine root = new CommandLine(new EscrowCommand());
+        subcommands.forEach(root::addSubcommand);
+        return root.registerConverter(NodeId.class, Converters::parseNodeId)
                 .registerConverter(Converters.StoreList.class, Converters::parseStoreList)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
