@@ -27,6 +27,8 @@ public final class NodeCommandLine {
             "-XX:+UseCompressedOops",
             // The memory-mapped counters file stalls safepoints while the disk is busy.
             "-XX:-UsePerfData",
+            // A node that shares its cores wakes with a cold TLB.
+            "-XX:+UseTransparentHugePages",
             "-XX:+UnlockDiagnosticVMOptions",
             // Relocating the AOT cache to a random address would give each process a private copy of it.
             "-XX:ArchiveRelocationMode=0");
