@@ -79,7 +79,9 @@ final class ChainEndpoints {
                 .allowField(
                         Field.RECLAIM_POLICY,
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
-                                ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
+                                ReclaimPolicy.class,
+                                POLICY_PREFIX,
+                                json.readChoice("full", "none", "forecast", "lapse"))))
                 .readBody(request.getBody());
         return shards.submitAll(LedgerCommand.newBuilder().setUpdateSettings(settings))
                 .thenCompose(_ -> readSettings(request));
