@@ -79,9 +79,7 @@ final class ChainEndpoints {
                 .allowField(
                         Field.RECLAIM_POLICY,
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
-                                ReclaimPolicy.class,
-                                POLICY_PREFIX,
-                                json.readChoice("full", "none", "forecast", "lapse"))))
+                                ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
                 .readBody(request.getBody());
         return shards.submitAll(LedgerCommand.newBuilder().setUpdateSettings(settings))
                 .thenCompose(_ -> readSettings(request));

@@ -96,7 +96,7 @@ final class AllocationPolicy {
         // A blocked item is never backordered.
         long held = escrow.hasFlag(Escrow.Flag.BLOCKED) ? 0 : escrow.getHeld(session);
         return switch (reclaimPolicy) {
-            case RECLAIM_POLICY_FULL, RECLAIM_POLICY_LAPSE -> held;
+            case RECLAIM_POLICY_FULL -> held;
             case RECLAIM_POLICY_FORECAST -> Math.max(0, held - forecastSales(escrow, session));
             case RECLAIM_POLICY_NONE, UNRECOGNIZED -> 0;
         };

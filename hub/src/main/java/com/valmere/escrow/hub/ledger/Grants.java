@@ -2,9 +2,6 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.wire.ReclaimPolicy;
-import com.valmere.escrow.protocol.wire.Directive;
-import com.valmere.escrow.protocol.wire.KeyList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -95,7 +92,6 @@ final class Grants {
 
     /** Tops every store up to the even share of an item that has new stock. */
     void allocateByPolicy(Item item) {
-        announceIfLapsing(item);
         item.setFlag(Escrow.Flag.PINNED, false);
         long share = policy.getEvenShare(item);
         for (Session session : sessions.getGrantees()) {
@@ -105,7 +101,6 @@ final class Grants {
 
     /** Splits {@code quantity}, or as much of it as the pool has, over the live stores. */
     void allocateEvenly(Item item, long quantity) {
-        announceIfLapsing(item);
         item.setFlag(Escrow.Flag.PINNED, true);
         List<Session> grantees = sessions.getGrantees();
         long total = Math.clamp(item.getPool(), 0, quantity);
@@ -147,16 +142,6 @@ final class Grants {
             remaining -= held - keptQuantity;
         }
         return Math.max(0, remaining);
-    }
-
-    private void announceIfLapsing(Item item) {
-        boolean isScarce = item.getBalance() < 100L * sessions.getOpenStoreCount();
-        if (isScarce && settings.getReclaimPolicy() == ReclaimPolicy.RECLAIM_POLICY_LAPSE) {
-            KeyList keys = KeyList.newBuilder().addKeys(item.getKey()).build();
-            sessions.getGrantees()
-                    .forEach(session ->
-                            session.getDirectives().add(Directive.newBuilder().setLapsingItems(keys)));
-        }
     }
 
     private void trimIfNeeded(Item item) {

@@ -287,14 +287,7 @@ public final class HubLink {
                 "the session with shard {} is {} in epoch {}", link.shard, mode.getApiName(), link.session.getEpoch());
         link.stagingTarget = NOT_STAGING;
         switch (mode) {
-            case PARTITIONED -> {
-                reporter.getBorrows().abandonBorrows(link.shard);
-                context.loop()
-                        .schedule(
-                                context.timeouts().reclaimDelayMs(),
-                                () -> committer.submitCommand(
-                                        StoreCommand.newBuilder().setLapseShard(link.shard)));
-            }
+            case PARTITIONED -> reporter.getBorrows().abandonBorrows(link.shard);
             case RECOVERY -> reporter.requestReport(link.shard);
             // The end of recovery releases the queued supplier charges.
             case CONNECTED -> requestReport(Keys.getHomeShard(context.id().group(), links.size()));

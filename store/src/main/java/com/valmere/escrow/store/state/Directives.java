@@ -35,19 +35,6 @@ final class Directives {
         return new Result.Applied(decidedIntents);
     }
 
-    Result applyLapse(int shard) {
-        Session session = state.getSession(shard);
-        if (!session.isLive()) {
-            KeyQuantities.Builder recall = KeyQuantities.newBuilder();
-            session.lapsingKeys
-                    .longStream()
-                    .sorted()
-                    .forEach(key -> recall.addKeys(key).addQuantities(0));
-            applyRecall(recall.build());
-        }
-        return Result.Applied.NO_DECISIONS;
-    }
-
     private void applyDirective(int shard, Session session, Directive directive) {
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
@@ -62,8 +49,6 @@ final class Directives {
                 session.blockedKeys.clear();
                 session.blockedKeys.addAll(directive.getBlockedItems().getKeysList());
             }
-            case LAPSING_ITEMS ->
-                session.lapsingKeys.addAll(directive.getLapsingItems().getKeysList());
             case DECISION -> applyDecision(directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
             case KIND_NOT_SET ->

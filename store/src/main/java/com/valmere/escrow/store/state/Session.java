@@ -23,7 +23,6 @@ public final class Session {
     final LongSet soldOutKeys;
 
     final LongSet blockedKeys;
-    final LongSet lapsingKeys;
 
     private Mode mode;
     private long epoch;
@@ -40,7 +39,6 @@ public final class Session {
         this.mergedPosition = snapshot.getMergedPosition();
         this.soldOutKeys = new LongOpenHashSet(snapshot.getSoldOutKeysList());
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
-        this.lapsingKeys = new LongOpenHashSet(snapshot.getLapsingKeysList());
         this.isRetired = snapshot.getIsRetired();
     }
 
@@ -127,7 +125,6 @@ public final class Session {
                 .setMergedPosition(mergedPosition)
                 .addAllSoldOutKeys(soldOutKeys)
                 .addAllBlockedKeys(blockedKeys)
-                .addAllLapsingKeys(lapsingKeys)
                 .setIsRetired(isRetired)
                 .build();
     }

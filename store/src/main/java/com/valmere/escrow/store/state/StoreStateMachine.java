@@ -62,7 +62,6 @@ public final class StoreStateMachine implements StateMachine<Result> {
             case ATTEMPT ->
                 new Evaluation(current, store, command.getAttempt(), command.getWallTimeMs()).applyAttempt();
             case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
-            case LAPSE_SHARD -> new Directives(current, command.getWallTimeMs()).applyLapse(command.getLapseShard());
             case MODE_CHANGE -> {
                 ModeChange change = command.getModeChange();
                 current.getSession(change.getShard())
