@@ -504,6 +504,7 @@ paths:
                 properties:
                   operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
                   complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+                  pruned_through: {type: integer, description: Operations up to this position may have been pruned.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/operations/{till}/{sequence}:
     get:
@@ -525,6 +526,7 @@ paths:
                 required: [complete_through]
                 properties:
                   complete_through: {$ref: '#/components/schemas/CompleteThrough'}
+                  pruned_through: {type: integer, description: Operations up to this position may have been pruned.}
         '404':
           $ref: '#/components/responses/Problem'
           description: No such operation at or below the problem's `complete_through`.
@@ -942,6 +944,28 @@ paths:
                         unbooked_stores: {type: array, items: {type: integer}}
                         slices: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         '202': {description: The audit is still running. Repeat the request at the same node.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/checkpoints/{id}:
+    put:
+      tags: [hub]
+      operationId: putCheckpoint
+      summary: Audit every hub, and then replace older history with its sums; or wait up to 10 s for that job
+      description: Needs the admin token. History responses then carry `pruned_through`, up to which operations may be missing.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: retention_days, in: query, required: true, schema: {type: integer, minimum: 7, maximum: 36500}}
+      responses:
+        '200':
+          description: The checkpoint is saved. Every hub deletes the files that it covers within seconds.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [is_running, pruned_operation_count]
+                properties:
+                  is_running: {const: false}
+                  pruned_operation_count: {type: integer}
+        '202': {description: The job is still running. Repeat the request at the same node.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/discrepancies:
     get:

@@ -6,7 +6,7 @@ import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.audit.Audit;
 import com.valmere.escrow.cluster.audit.AuditReport;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -25,6 +25,7 @@ public final class EscrowCommand {
             ClusterCommand.class,
             ImportCommand.class,
             AuditCommand.class,
+            PruneCommand.class,
             ExportCommand.class,
             StoreCommand.class,
             SupplierCommand.class,

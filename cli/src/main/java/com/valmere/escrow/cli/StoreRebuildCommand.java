@@ -31,12 +31,11 @@ final class StoreRebuildCommand extends BaseCommand {
     private DirectoryOption directory;
 
     @Option(
-            names = "--store",
-            paramLabel = "N",
+            names = {"--store", "--stores"},
+            paramLabel = "LIST",
             required = true,
-            converter = Converters.StoreNumber.class,
-            description = "The store to rebuild.")
-    private int store;
+            description = "The stores to rebuild, such as 4 or 1,4-9.")
+    private Converters.StoreList stores;
 
     @Option(
             names = "--discard-data",
@@ -46,21 +45,19 @@ final class StoreRebuildCommand extends BaseCommand {
     @Override
     void execute() throws IOException {
         try (DeploymentClient client = directory.openClient()) {
-            List<NodeId> nodes = NodeId.ofStore(store, 1).getGroupMembers();
-            requireLostStore(client, nodes);
+            List<NodePlacement> nodes = listLostNodes(client);
             LocalCluster cluster = LocalCluster.isLocalCluster(directory.path) ? directory.openCluster() : null;
             if (cluster != null) {
                 requireEmptyDirectories(nodes);
-                cluster.killNodes(nodes);
+                cluster.killNodes(nodes.stream().map(NodePlacement::id).toList());
             }
             HubClient hubs = client.createHubClient();
-            printGap(hubs.rebuildStore(store));
+            // No store starts before all are merged, because one's credits may cover another's debits.
+            stores.stores().forEach(store -> printGap(hubs.rebuildStore(store)));
             if (cluster != null) {
-                startNewNodes(
-                        cluster,
-                        nodes.stream().map(client.getDeployment()::getNode).toList());
+                startNewNodes(cluster, nodes);
             } else {
-                getOutput().println("Now run 'escrow host format' on the store's hosts, and start its nodes.");
+                getOutput().println("Now run 'escrow host format' on the stores' hosts, and start their nodes.");
             }
             if (!Audit.bookGaps(hubs)) {
                 getOutput().println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
@@ -68,24 +65,25 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
-    private void requireLostStore(DeploymentClient client, List<NodeId> nodes) {
-        if (!client.getDeployment().getStores().contains(store)) {
-            throw new CommandException("the deployment has no store " + store + ".");
+    private List<NodePlacement> listLostNodes(DeploymentClient client) {
+        if (!client.getDeployment().getStores().containsAll(stores.stores())) {
+            throw new CommandException("the deployment lacks one of the stores " + stores.stores() + ".");
         }
-        for (NodeId node : nodes) {
-            if (client.probeNode(client.getDeployment().getNode(node), "/readyz")
-                    .isPresent()) {
-                throw new CommandException(node + " is running with intact data, so store " + store
-                        + " is not lost. To abandon that data, stop the store's nodes first.");
+        List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.STORE).stream()
+                .filter(node -> stores.stores().contains(node.id().group()))
+                .toList();
+        for (NodePlacement node : nodes) {
+            if (client.probeNode(node, "/readyz").isPresent()) {
+                throw new CommandException(node.id() + " is running with intact data, so its store is not lost."
+                        + " To abandon that data, stop the store's nodes first.");
             }
         }
+        return nodes;
     }
 
-    private void requireEmptyDirectories(List<NodeId> nodes) throws IOException {
-        for (NodeId node : nodes) {
-            Path dataDirectory = directory
-                    .getDirectory()
-                    .getDataDirectory(directory.getDirectory().readDeployment().getNode(node));
+    private void requireEmptyDirectories(List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            Path dataDirectory = directory.getDirectory().getDataDirectory(node);
             if (!discardsData && hasFiles(dataDirectory)) {
                 throw new CommandException(dataDirectory + " is not empty, and may hold sales that no hub has."
                         + " Add --discard-data to rebuild the store without it.");
@@ -103,8 +101,15 @@ final class StoreRebuildCommand extends BaseCommand {
             }
         }
         new NodeProcesses(cluster.getDirectory()).formatNodes(nodes);
-        cluster.addStore(store, nodes.getFirst().region());
-        getOutput().println("Store " + store + " is rebuilt and connected.");
+        for (int store : stores.stores()) {
+            cluster.addStore(
+                    store,
+                    cluster.getDirectory()
+                            .readDeployment()
+                            .getNode(NodeId.ofStore(store, 1))
+                            .region());
+            getOutput().println("Store " + store + " is rebuilt and connected.");
+        }
     }
 
     private void printGap(HubClient.RebuiltStore rebuilt) {
@@ -112,7 +117,10 @@ final class StoreRebuildCommand extends BaseCommand {
                 .printf(
                         "The hubs have the history of store %d through position %d, and its balances through %d.%n"
                                 + "It continues after position %d. Count its stock: sales after the balances' position are lost.%n",
-                        store, rebuilt.archivedPosition(), rebuilt.mergedPosition(), rebuilt.restartPosition());
+                        rebuilt.store(),
+                        rebuilt.archivedPosition(),
+                        rebuilt.mergedPosition(),
+                        rebuilt.restartPosition());
     }
 
     private static boolean hasFiles(Path dataDirectory) throws IOException {

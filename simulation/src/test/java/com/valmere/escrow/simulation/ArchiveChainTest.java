@@ -11,11 +11,14 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreSettings;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +33,7 @@ class ArchiveChainTest {
     private static final List<NodeId> HUB_NODES = List.of(NodeId.ofHub(1, 1), NodeId.ofHub(2, 2));
     private static final String ACCOUNT = "4711";
     private static final long SETTLE_TIME_MS = 15_000;
+    private static final long COMPACTION_TIME_MS = 140_000;
 
     private final Simulator simulator = new Simulator(1, 2);
     private final ApiClient client = new ApiClient(simulator, _ -> false);
@@ -183,10 +187,7 @@ class ArchiveChainTest {
     void rebuildMergesArchivedOperationsAndRunsTheirQueuedChargeOnce() throws IOException {
         postOperation(1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10));
         simulator.runFor(2_000);
-        SimulatedNetwork.Cut filter = simulator
-                .getNetwork()
-                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
-        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut filter = blockReports();
         Request sale =
                 createWrite(1, "/v1/sales", Map.of("lines", createLines(5), "account", ACCOUNT, "earn_points", 3));
         client.await(sale);
@@ -194,7 +195,7 @@ class ArchiveChainTest {
         simulator.runFor(3_000);
         assertThat(getSold()).isZero();
 
-        rebuildStore(filter);
+        rebuildStores(List.of(1), filter::heal);
 
         Answer retry = client.awaitAnswer(sale);
         assertThat(retry.status()).isEqualTo(410);
@@ -220,7 +221,7 @@ class ArchiveChainTest {
         long lostPosition = sellItems(1, 5).get("position").asLong();
         simulator.runFor(3_000);
 
-        rebuildStore(filter);
+        rebuildStores(List.of(1), filter::heal);
 
         assertThat(getSold()).isEqualTo(6);
         assertThat(listDiscrepancies()).singleElement().satisfies(gap -> {
@@ -236,13 +237,33 @@ class ArchiveChainTest {
     }
 
     @Test
+    void rebuildCompensatesAnArchivedSaleOfStockThatWasWrittenOff() throws IOException {
+        SimulatedNetwork.Cut filter = blockReports();
+        client.await(new Request(
+                HUB_NODES,
+                "POST",
+                "/v1/items/apple/adjustments",
+                Map.of("Idempotency-Key", "fire"),
+                Map.of("quantity", -9_000, "reason", "fire")));
+        sellItems(1, 5);
+        simulator.runFor(3_000);
+
+        rebuildStores(List.of(1), filter::heal);
+
+        assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
+                .containsExactly("5");
+        assertThat(getSold()).isEqualTo(5);
+        assertCleanAudit();
+    }
+
+    @Test
     void aStoreThatIsFormattedWithoutARebuildRecordsNothing() throws IOException {
         sellItems(1, 1);
         simulator.runFor(3_000);
         assertThat(client.awaitAnswer(Request.ofWrite(HUB_NODES, "POST", "/v1/stores/1/rebuild", null))
                         .status())
                 .isEqualTo(409);
-        destroyStore();
+        destroyStore(1);
 
         startNewNodes(ApiClient.getStoreNodes(1));
         List<Answer> answers = new ArrayList<>();
@@ -256,20 +277,108 @@ class ArchiveChainTest {
                 .isZero();
     }
 
-    /** Sends the hub request twice, as a client does after a lost reply. */
-    private void rebuildStore(SimulatedNetwork.Cut filter) throws IOException {
-        destroyStore();
+    @Test
+    void auditStartsFromTheCheckpointOnceOldHistoryIsPruned() {
+        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 500))
+                .get("code")
+                .asString();
+        sellItems(1, 2);
+        sellItems(2, 3);
+        simulator.runFor(3_000);
+        cluster.getNodeIds()
+                .forEach(node -> simulator
+                        .getHost(node)
+                        .shiftWallClock(Duration.ofDays(10).toMillis()));
+        assertThat(pruneHistory(11)).isZero();
+        assertThat(pruneHistory(7)).isEqualTo(3);
+        assertCleanAudit();
+        simulator.runFor(COMPACTION_TIME_MS);
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(4), "gift_card", Map.of("code", code, "amount", 30)));
+        SimulatedHost emptyHost = simulator.getHost(NodeId.ofHub(2, 1));
+        emptyHost.crash();
+        emptyHost.wipeDisk();
+        cluster.startNode(emptyHost.getId());
         simulator.runFor(SETTLE_TIME_MS);
-        filter.heal();
-        callHub("POST", "/v1/stores/1/rebuild", null);
-        callHub("POST", "/v1/stores/1/rebuild", null);
-        startNewNodes(ApiClient.getStoreNodes(1));
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(callHub("GET", "/v1/stores/1", null).get("mode").asString()).isEqualTo("connected");
+
+        for (NodeId node : HUB_NODES) {
+            JsonNode page = client.await(Request.ofGet(List.of(node), "/v1/stores/1/operations"));
+            assertThat(page.get("operations")).hasSize(1);
+            assertThat(page.get("pruned_through").asLong())
+                    .isEqualTo(page.at("/operations/0/position").asLong() - 1);
+        }
+        assertThat(runAudit("").findValuesAsString("operation_count")).containsExactly("1", "1", "1");
+        assertCleanAudit();
     }
 
-    private void destroyStore() {
-        ApiClient.getStoreNodes(1).stream().map(simulator::getHost).forEach(host -> {
+    @Test
+    void hubsRestoredFromABackupRegainEveryOperationFromTheStores() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        List<NodeId> hubNodes = cluster.getNodeIds().stream()
+                .filter(node -> node.role() == NodeId.Role.HUB)
+                .toList();
+        Map<NodeId, SimulatedDisk> backups = new HashMap<>();
+        hubNodes.forEach(
+                node -> backups.put(node, simulator.getHost(node).getDisk().copy()));
+        String code = postOperation(2, "/v1/gift-cards", Map.of("amount", 500))
+                .get("code")
+                .asString();
+        postOperation(
+                1, "/v1/sales", Map.of("lines", createLines(5_000), "gift_card", Map.of("code", code, "amount", 30)));
+        postOperation(3, "/v1/accounts", Map.of("account", "99"));
+        simulator.runFor(3_000);
+
+        for (NodeId node : hubNodes) {
+            SimulatedHost host = simulator.getHost(node);
+            host.crash();
+            host.replaceDisk(backups.get(node));
+            RaftReplicaFactory.trustDisk(host.getDisk(), node);
+        }
+        // The last messages of the lost hubs would show the restored ones that they are copies.
+        simulator.runFor(1_000);
+        hubNodes.forEach(cluster::startNode);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        rebuildStores(List.of(1, 2, 3), () -> {});
+
+        assertThat(getSold()).isEqualTo(5_001);
+        assertThat(client.await(Request.ofWrite(
+                                ApiClient.getStoreNodes(3), "POST", "/v1/gift-cards/lookup", Map.of("code", code)))
+                        .get("balance")
+                        .asInt())
+                .isEqualTo(470);
+        assertThat(callHub("GET", "/v1/accounts/99", null).get("balance").asInt())
+                .isZero();
+        assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
+                .isEmpty();
+        assertCleanAudit();
+    }
+
+    private long pruneHistory(int retentionDays) {
+        String target = "/v1/checkpoints/" + retentionDays + "?retention_days=" + retentionDays;
+        return client.await(Request.ofWrite(HUB_NODES.subList(0, 1), "PUT", target, null))
+                .get("pruned_operation_count")
+                .asLong();
+    }
+
+    /** Sends the hub request twice, as a client does after a lost reply. */
+    private void rebuildStores(List<Integer> stores, Runnable onLost) throws IOException {
+        stores.forEach(this::destroyStore);
+        simulator.runFor(SETTLE_TIME_MS);
+        onLost.run();
+        for (int store : stores) {
+            callHub("POST", "/v1/stores/" + store + "/rebuild", null);
+            callHub("POST", "/v1/stores/" + store + "/rebuild", null);
+        }
+        for (int store : stores) {
+            startNewNodes(ApiClient.getStoreNodes(store));
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/stores", null).findValuesAsString("mode"))
+                .containsOnly("connected");
+    }
+
+    private void destroyStore(int store) {
+        ApiClient.getStoreNodes(store).stream().map(simulator::getHost).forEach(host -> {
             host.crash();
             host.wipeDisk();
         });
@@ -280,6 +389,15 @@ class ArchiveChainTest {
             RaftReplicaFactory.formatDisk(simulator.getHost(node).getDisk(), node);
             cluster.startNode(node);
         }
+    }
+
+    /** Returns once store 1 is partitioned, although its history still reaches the archive. */
+    private SimulatedNetwork.Cut blockReports() {
+        SimulatedNetwork.Cut filter = simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
+        simulator.runFor(SETTLE_TIME_MS);
+        return filter;
     }
 
     private SimulatedNetwork.Cut blockUploads() {

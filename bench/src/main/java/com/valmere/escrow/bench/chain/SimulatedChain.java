@@ -1,7 +1,7 @@
 package com.valmere.escrow.bench.chain;
 
 import com.valmere.escrow.hub.HubSettings;
-import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.replication.RaftReplicaFactory;

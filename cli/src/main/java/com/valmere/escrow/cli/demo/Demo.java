@@ -11,7 +11,7 @@ import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.local.LocalNetwork;
 import com.valmere.escrow.cluster.local.TemporaryCluster;
 import com.valmere.escrow.cluster.supplier.StandInSupplier;
-import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.Timeouts;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.audit.AuditReport.Verdict;
-import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +48,13 @@ public final class Audit {
                         .anyMatch(audit -> audit.error() == null);
     }
 
+    /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
+    public static long pruneHistory(HubClient hubs, int retentionDays) {
+        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays)
+                .required("pruned_operation_count")
+                .asLong();
+    }
+
     private AuditReport runAttempts(Duration timeout) {
         long startNanos = System.nanoTime();
         for (int attempt = 0; ; attempt++) {
@@ -63,12 +70,16 @@ public final class Audit {
     }
 
     private List<HubAudit> requestHubAudits(String query) {
-        String path = "/v1/audits/" + UUID.randomUUID() + "?" + query;
+        return List.of(Json.MAPPER.treeToValue(runJob(hubs, "audits", query).required("hubs"), HubAudit[].class));
+    }
+
+    private static JsonNode runJob(ApiClient hubs, String kind, String query) {
+        String path = "/v1/" + kind + "/" + UUID.randomUUID() + "?" + query;
         JsonNode state;
         do {
             state = hubs.sendRequest("PUT", path, null).requireSuccess();
         } while (state.required("is_running").asBoolean());
-        return List.of(Json.MAPPER.treeToValue(state.required("hubs"), HubAudit[].class));
+        return state;
     }
 
     private AuditReport createReport(List<HubAudit> hubAudits) {

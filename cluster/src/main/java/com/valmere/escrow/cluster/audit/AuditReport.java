@@ -1,7 +1,7 @@
 package com.valmere.escrow.cluster.audit;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package com.valmere.escrow.cluster.audit;
 
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.hub.archive.HubAudit;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;

@@ -1,6 +1,22 @@
 package com.valmere.escrow.hub.archive;
 
 import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
+import com.valmere.escrow.hub.archive.audit.AuditSession;
+import com.valmere.escrow.hub.archive.audit.AuditWorker;
+import com.valmere.escrow.hub.archive.audit.Pruner;
+import com.valmere.escrow.hub.archive.discrepancy.DiscrepancyEndpoint;
+import com.valmere.escrow.hub.archive.discrepancy.ExcessReturnFinder;
+import com.valmere.escrow.hub.archive.discrepancy.ReversalScanner;
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
+import com.valmere.escrow.hub.archive.query.HistoryReader;
+import com.valmere.escrow.hub.archive.query.SkuCache;
+import com.valmere.escrow.hub.archive.rebuild.StoreRebuilder;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
+import com.valmere.escrow.hub.archive.transfer.Scrubber;
+import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
@@ -42,12 +58,13 @@ public final class ArchiveService {
         client = new HistoryClient(context, rpc);
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
-        auditWorker = new AuditWorker(context, ledger, ledgerCapture, storage, client);
+        auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledgerCapture, storage, client));
         auditEndpoint = new AuditEndpoint(context, client, skus);
         rebuilder = new StoreRebuilder(context, ledger, storage, client);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
         excessReturns = new ExcessReturnFinder(context, storage);
         excessReturns.start();
+        new Pruner(context, ledger, storage).start();
         new ReversalScanner(context, storage, client).start();
         rpc.serve(this::handleRequest);
     }

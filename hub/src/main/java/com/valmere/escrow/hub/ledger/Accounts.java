@@ -92,23 +92,30 @@ final class Accounts {
 
     /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */
     void decide(Intent intent, Session session) {
-        Escrow existing = table.find(intent.getKey());
         Decision.Result result;
         if (intent.getEpoch() != session.getEpoch()) {
             result = Decision.Result.RESULT_EXPIRED;
-        } else if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
-            result = Decision.Result.RESULT_ALREADY_EXISTS;
-        } else {
+        } else if (createIfAbsent(intent)) {
             result = Decision.Result.RESULT_ACCEPTED;
-            Escrow escrow = register(intent.getKey());
-            addBalance(escrow, Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
-            grants.refill(escrow, session);
+            grants.refill(table.get(intent.getKey()), session);
+        } else {
+            result = Decision.Result.RESULT_ALREADY_EXISTS;
         }
         session.getDirectives()
                 .add(Directive.newBuilder()
                         .setDecision(Decision.newBuilder()
                                 .setIntentPosition(intent.getPosition())
                                 .setResult(result)));
+    }
+
+    /** Creates the intent's account or gift card, and returns false if it exists. */
+    boolean createIfAbsent(Intent intent) {
+        Escrow existing = table.find(intent.getKey());
+        if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
+            return false;
+        }
+        addBalance(register(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        return true;
     }
 
     /** Rebuilds what the restored table implies. */

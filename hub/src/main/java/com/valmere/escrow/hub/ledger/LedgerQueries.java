@@ -59,6 +59,8 @@ final class LedgerQueries {
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.getFeedEntries()));
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
+            case GET_CHECKPOINT ->
+                result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
             case KIND_NOT_SET -> {}
         }
     }

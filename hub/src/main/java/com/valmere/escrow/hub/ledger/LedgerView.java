@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.protocol.wire.StoreSeed;
@@ -40,6 +41,7 @@ public final class LedgerView implements AutoCloseable {
     private final EscrowTable frozenTable;
     private final long ledgerIndex;
     private final RebuildsImage rebuilds;
+    private final Checkpoint checkpoint;
     private final long[] mergedPositions;
 
     LedgerView(int shardNumber, Shard shard) {
@@ -47,6 +49,7 @@ public final class LedgerView implements AutoCloseable {
         table = shard.table;
         frozenTable = table.freeze();
         rebuilds = shard.rebuilds.getImage();
+        checkpoint = shard.checkpoints.getCurrent();
         ledgerIndex = shard.clock.getLedgerIndex();
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
@@ -69,6 +72,10 @@ public final class LedgerView implements AutoCloseable {
 
     public RebuildsImage getRebuilds() {
         return rebuilds;
+    }
+
+    public Checkpoint getCheckpoint() {
+        return checkpoint;
     }
 
     public long getLedgerIndex() {

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
@@ -63,29 +64,49 @@ record ReportMerger(
     }
 
     /**
-     * Merges what is known of a lost store, and restarts its session in {@code epoch}. Intents are dropped, because no
-     * till learned their result. Returns what is wrong with {@code finalReport}, or the empty string.
+     * Merges what is known of a lost store, and restarts its session in {@code epoch}. The intents of {@code
+     * finalReport} were accepted; staged ones are dropped, because no till learned their result.
+     * Returns what is wrong with {@code finalReport}, or the empty string.
      */
     String mergeFinalReport(Session session, Report finalReport, long epoch) {
         String defect = ReportValidator.findDefect(finalReport, session, table);
         if (!defect.isEmpty()) {
             return defect;
         }
+        finalReport.getIntentsList().forEach(accounts::createIfAbsent);
         session.stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
-        LongSortedSet claimedKeys = new LongAVLTreeSet();
-        reports.forEach(report -> KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, claimedKeys)));
-        sessionCommands.restartSession(session, epoch);
-        claimedKeys.addAll(watchedKeys.getTouched());
-        claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
         LongSet chargedPositions = records.getChargedPositions(session.getStore());
         for (Report report : reports) {
-            KeySumsReader.forEach(report.getSums(), sum -> addClaimedSpending(session, sum));
+            KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, new LongAVLTreeSet()));
             report.getSupplierChargesList().stream()
                     .filter(charge -> chargedPositions.add(charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
         }
+        sessionCommands.restartSession(session, epoch);
+        stageOverdrafts(session, reports);
         return defect;
+    }
+
+    /**
+     * Defers the claims for {@code reports} to the new store's first report, by staging each overdrawn key's spending as
+     * an overdraft with an equal credit. Other stores that are rebuilt meanwhile may bring the missing credits.
+     */
+    private void stageOverdrafts(Session session, List<Report> reports) {
+        KeySumsBuilder overdrafts = new KeySumsBuilder();
+        reports.forEach(report -> KeySumsReader.forEach(report.getSums(), sum -> {
+            long debits = Quantities.add(sum.spent, sum.overdraft);
+            if (debits > 0 && table.get(sum.key).getPool() < 0) {
+                overdrafts.addOverdraft(sum.key, debits);
+                overdrafts.addCredited(sum.key, debits);
+                overdrafts.addUnsold(sum.key, Keys.isItem(sum.key) ? debits : 0);
+            }
+        }));
+        session.stageReport(Report.newBuilder()
+                .setStartPosition(session.getCursor())
+                .setEndPosition(session.getCursor())
+                .setSums(overdrafts.build())
+                .build());
     }
 
     private static boolean isAcceptable(Report report, Session session) {
@@ -165,17 +186,13 @@ record ReportMerger(
     }
 
     private void followUp(Session session, KeySum sum, boolean refillsAccounts) {
-        addClaimedSpending(session, sum);
+        if (session.hasOpenClaims()) {
+            settlement.addSpending(sum.key, session, Quantities.add(sum.spent, sum.overdraft));
+        }
         // A release alone is no use of the key: a refill would undo the recall.
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
         if (isUsed && (refillsAccounts || Keys.isItem(sum.key))) {
             grants.refill(table.get(sum.key), session);
-        }
-    }
-
-    private void addClaimedSpending(Session session, KeySum sum) {
-        if (session.hasOpenClaims()) {
-            settlement.addSpending(sum.key, session, Quantities.add(sum.spent, sum.overdraft));
         }
     }
 

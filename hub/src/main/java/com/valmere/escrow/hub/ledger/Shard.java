@@ -12,6 +12,7 @@ final class Shard {
     final Settings settings = new Settings();
     final WorkCounts workCounts = new WorkCounts();
     final Sessions sessions = new Sessions(clock);
+    final Checkpoints checkpoints = new Checkpoints();
     final EscrowTable table;
     final WatchedKeys watchedKeys;
     final Records records;
@@ -77,6 +78,7 @@ final class Shard {
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore());
             case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
+            case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem());
@@ -131,7 +133,9 @@ final class Shard {
         borrows.saveTo(image);
         settlement.saveTo(image);
         adjustments.saveTo(image);
-        return image.setRebuilds(rebuilds.getImage()).build();
+        return image.setRebuilds(rebuilds.getImage())
+                .setCheckpoints(checkpoints.getImage())
+                .build();
     }
 
     /** Restores a new shard, after its table. */
@@ -147,6 +151,7 @@ final class Shard {
         borrows.restoreFrom(image);
         settlement.restoreFrom(image);
         adjustments.restoreFrom(image);
+        checkpoints.restore(image.getCheckpoints());
         rebuilds.restore(image.getRebuilds());
         accounts.indexParkedAccounts();
     }

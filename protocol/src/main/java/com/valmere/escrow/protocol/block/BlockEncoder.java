@@ -13,11 +13,11 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.TillRange;
+import it.unimi.dsi.fastutil.booleans.BooleanArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ public final class BlockEncoder {
     private final KeyDictionary items = new KeyDictionary();
     private final KeyDictionary accounts = new KeyDictionary();
     private final LongArrayList lastPriceByItemId = new LongArrayList();
-    private final BitSet isLastQuantityLargeByItemId = new BitSet();
+    private final BooleanArrayList isLastQuantityLargeByItemId = new BooleanArrayList();
     private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
     private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
     private long lastPosition;
@@ -51,9 +51,17 @@ public final class BlockEncoder {
         }
     }
 
+    /** Returns a block that stands for deleted operations, so that a history never has a hole. */
+    public static Block createPrunedBlock(int store, long afterPosition, long lastPosition) {
+        BlockEncoder encoder = new BlockEncoder(store, afterPosition);
+        encoder.header.setIsPruned(true);
+        return encoder.finish(lastPosition);
+    }
+
     /** Returns whether the block takes no further operation. */
     public boolean isFull() {
-        return header.getOperationCount() == MAX_OPERATION_COUNT
+        return header.getIsPruned()
+                || header.getOperationCount() == MAX_OPERATION_COUNT
                 || items.getUseCount() > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
                 || getWriter(Column.TEXT).getLength() >= MAX_TEXT_SIZE_BYTES
                 || indexByTill.size() == MAX_TILL_COUNT;
@@ -176,25 +184,25 @@ public final class BlockEncoder {
 
     private void addLines(List<Line> lines) {
         getWriter(Column.LINE_COUNT).add(lines.size());
+        ColumnWriter smallQuantities = getWriter(Column.SMALL_QUANTITY);
+        ColumnWriter largeQuantities = getWriter(Column.LARGE_QUANTITY);
+        ColumnWriter priceChanges = getWriter(Column.IS_PRICE_CHANGED);
         for (Line line : lines) {
             int itemId = items.addKey(line.itemKey());
-            getWriter(isLastQuantityLargeByItemId.get(itemId) ? Column.LARGE_QUANTITY : Column.SMALL_QUANTITY)
-                    .add(line.quantity());
-            isLastQuantityLargeByItemId.set(itemId, line.quantity() >= Column.LARGE_QUANTITY_THRESHOLD);
-            addPrice(itemId, line.unitPrice());
-        }
-    }
-
-    private void addPrice(int itemId, long unitPrice) {
-        boolean isPriceWritten = true;
-        if (itemId == lastPriceByItemId.size()) {
-            lastPriceByItemId.add(unitPrice);
-        } else {
-            isPriceWritten = lastPriceByItemId.set(itemId, unitPrice) != unitPrice;
-            getWriter(Column.IS_PRICE_CHANGED).add(isPriceWritten ? 1 : 0);
-        }
-        if (isPriceWritten) {
-            getWriter(Column.PRICE).add(unitPrice - Line.NO_PRICE);
+            boolean isPriceWritten = itemId == lastPriceByItemId.size();
+            if (isPriceWritten) {
+                lastPriceByItemId.add(line.unitPrice());
+                isLastQuantityLargeByItemId.add(false);
+            } else {
+                isPriceWritten = lastPriceByItemId.set(itemId, line.unitPrice()) != line.unitPrice();
+                priceChanges.add(isPriceWritten ? 1 : 0);
+            }
+            if (isPriceWritten) {
+                getWriter(Column.PRICE).add(line.unitPrice() - Line.NO_PRICE);
+            }
+            boolean wasLarge =
+                    isLastQuantityLargeByItemId.set(itemId, line.quantity() >= Column.LARGE_QUANTITY_THRESHOLD);
+            (wasLarge ? largeQuantities : smallQuantities).add(line.quantity());
         }
     }
 

@@ -9,14 +9,15 @@ public final class BlockMerger {
     private final int store;
     private final List<Block> merged = new ArrayList<>();
     private BlockEncoder encoder;
+    private long blockStart;
 
     private BlockMerger(int store, long afterPosition) {
         this.store = store;
-        this.encoder = new BlockEncoder(store, afterPosition);
+        startBlock(afterPosition);
     }
 
     /**
-     * Returns consecutive blocks that cover exactly {@code (afterPosition, lastPosition]}. All but the last are full.
+     * Returns consecutive blocks that cover exactly {@code (afterPosition, lastPosition]}.
      *
      * @param blocks blocks of one store, in order, that cover at least that range; they may overlap
      */
@@ -32,22 +33,44 @@ public final class BlockMerger {
             if (block.getAfterPosition() > position) {
                 break;
             }
-            new BlockDecoder(block, position, lastPosition).forEachRemaining(merger::addOperation);
+            if (block.getHeader().getIsPruned()) {
+                merger.addPrunedRange(position, Math.min(block.getLastPosition(), lastPosition));
+            } else {
+                new BlockDecoder(block, position, lastPosition).forEachRemaining(merger::addOperation);
+            }
             position = Math.max(position, block.getLastPosition());
         }
         if (position < lastPosition) {
             throw new IllegalArgumentException("blocks end at " + position + ", before lastPosition " + lastPosition);
         }
-        merger.merged.add(merger.encoder.finish(lastPosition));
+        merger.finishBlock(lastPosition);
         return merger.merged;
     }
 
     private void addOperation(RecordedOperation recorded) {
         if (encoder.isFull()) {
-            long position = encoder.getLastPosition();
-            merged.add(encoder.finish(position));
-            encoder = new BlockEncoder(store, position);
+            finishBlock(encoder.getLastPosition());
         }
         encoder.add(recorded);
+    }
+
+    private void addPrunedRange(long afterPosition, long lastPosition) {
+        if (afterPosition < lastPosition) {
+            finishBlock(afterPosition);
+            merged.add(BlockEncoder.createPrunedBlock(store, afterPosition, lastPosition));
+            startBlock(lastPosition);
+        }
+    }
+
+    private void finishBlock(long lastPosition) {
+        if (lastPosition > blockStart) {
+            merged.add(encoder.finish(lastPosition));
+            startBlock(lastPosition);
+        }
+    }
+
+    private void startBlock(long afterPosition) {
+        blockStart = afterPosition;
+        encoder = new BlockEncoder(store, afterPosition);
     }
 }

@@ -1,0 +1,32 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.audit.Audit;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "prune",
+        description = {
+            "Deletes old history at every hub, for good. Later audits start from a checkpoint of its sums.",
+            "It first audits all three hubs, and deletes nothing unless they pass. Run it from a timer."
+        },
+        footer = "  escrow prune --dir /tmp/chain --retention-days 400")
+final class PruneCommand extends BaseCommand {
+    @Mixin
+    private HubOptions hubOptions;
+
+    @Option(
+            names = "--retention-days",
+            paramLabel = "DAYS",
+            required = true,
+            description = "The history to keep: at least 7 days.")
+    private int retentionDays;
+
+    @Override
+    void execute() throws IOException {
+        long operationCount = Audit.pruneHistory(hubOptions.createClient(), retentionDays);
+        getOutput().printf("Pruned %d operations that were older than %d days.%n", operationCount, retentionDays);
+    }
+}

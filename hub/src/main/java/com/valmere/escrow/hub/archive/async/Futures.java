@@ -1,0 +1,54 @@
+package com.valmere.escrow.hub.archive.async;
+
+import com.valmere.escrow.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Future combinators on a node's own clock. */
+public final class Futures {
+    private static final long MAX_PAUSE_MS = 15_000;
+
+    private Futures() {}
+
+    public static CompletableFuture<Void> delay(EventLoop loop, long delayMs) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        loop.schedule(delayMs, () -> result.complete(null));
+        return result;
+    }
+
+    /** Completes as {@code future} does, or with {@code fallback} after {@code timeoutMs}. */
+    public static <T> CompletableFuture<T> awaitOrElse(
+            EventLoop loop, CompletableFuture<T> future, long timeoutMs, T fallback) {
+        CompletableFuture<T> result = future.copy();
+        EventLoop.Timer timeout = loop.schedule(timeoutMs, () -> result.complete(fallback));
+        return result.whenComplete((_, _) -> timeout.cancel());
+    }
+
+    /** Waits for all of {@code futures}, and fails if any of them did. */
+    public static <T> CompletableFuture<List<T>> awaitAll(Stream<CompletableFuture<T>> futures) {
+        List<CompletableFuture<T>> list = futures.toList();
+        return CompletableFuture.allOf(list.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> list.stream().map(CompletableFuture::join).toList());
+    }
+
+    /**
+     * Runs {@code round} for ever, for at most a quarter of the time. The next one also waits for {@code intervalMs},
+     * unless the last one completed with true to say that work is left.
+     */
+    public static void repeatThrottled(EventLoop loop, long intervalMs, Supplier<CompletableFuture<Boolean>> round) {
+        long startTimeMs = loop.getMonotonicTimeMs();
+        round.get().exceptionally(_ -> false).thenAccept(hasMore -> {
+            long pauseMs = Math.max(hasMore ? 0 : intervalMs, 3 * (loop.getMonotonicTimeMs() - startTimeMs));
+            loop.schedule(Math.min(pauseMs, MAX_PAUSE_MS), () -> repeatThrottled(loop, intervalMs, round));
+        });
+    }
+
+    public static String describeFailure(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    }
+}

@@ -1,0 +1,113 @@
+package com.valmere.escrow.hub.archive.discrepancy;
+
+import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.ExcessReturn;
+import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.Reversal;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.OperationType;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** The elements of {@code GET /v1/discrepancies}. */
+sealed interface Discrepancy {
+    record ParkedPoints(String kind, String account, long points) implements Discrepancy {
+        static ParkedPoints of(BalanceView balance) {
+            return new ParkedPoints("parked_points", Keys.formatAccount(balance.getKey()), balance.getBalance());
+        }
+    }
+
+    record Original(int store, String till, long sequence) {}
+
+    record ReversingOperation(int store, String till, long sequence, String type) {}
+
+    record ExcessLine(String sku, long quantity) {}
+
+    /** {@code lines} and {@code points} are what the {@code reversals} undid beyond the original. */
+    record Excess(
+            String kind,
+            Original original,
+            boolean isOriginalFound,
+            List<ExcessLine> lines,
+            long points,
+            List<ReversingOperation> reversals)
+            implements Discrepancy {
+        static Excess of(ExcessReturn excess, LongFunction<String> skuOfKey) {
+            Reversal first = excess.getReversals(0);
+            return new Excess(
+                    "excess_return",
+                    new Original(first.getOriginalStore(), first.getOriginalTill(), first.getOriginalSequence()),
+                    excess.getIsOriginalFound(),
+                    IntStream.range(0, excess.getItemKeysCount())
+                            .mapToObj(
+                                    i -> new ExcessLine(skuOfKey.apply(excess.getItemKeys(i)), excess.getQuantities(i)))
+                            .toList(),
+                    excess.getPoints(),
+                    excess.getReversalsList().stream()
+                            .map(Excess::describeReversal)
+                            .toList());
+        }
+
+        private static ReversingOperation describeReversal(Reversal reversal) {
+            OperationType type = reversal.getIsVoid() ? OperationType.VOID : OperationType.RETURN;
+            return new ReversingOperation(
+                    reversal.getStore(), reversal.getTill(), reversal.getSequence(), type.getApiName());
+        }
+    }
+
+    /**
+     * A rebuilt store's history ends at {@code archivedPosition} and continues after {@code restartPosition}.
+     *
+     * @param mergedPosition the highest position that a shard had merged; up to it, balances include lost operations
+     * @param isBooked whether every shard has recorded the effect of those operations, so that an audit can pass
+     */
+    record HistoryGap(
+            String kind,
+            int store,
+            long archivedPosition,
+            long mergedPosition,
+            long restartPosition,
+            boolean isBooked,
+            String recordedAt)
+            implements Discrepancy {
+        /** Combines the records that the shards have of each gap. */
+        static List<HistoryGap> listGaps(List<RebuildsImage> shards) {
+            Map<List<Long>, HistoryGap> gaps = new LinkedHashMap<>();
+            for (RebuildsImage shard : shards) {
+                for (int index = 0; index < shard.getRebuildsCount(); index++) {
+                    HistoryGap gap = of(shard.getRebuilds(index), index < shard.getBookedCount());
+                    gaps.merge(List.of((long) gap.store, gap.archivedPosition), gap, HistoryGap::combine);
+                }
+            }
+            return List.copyOf(gaps.values());
+        }
+
+        private static HistoryGap of(StoreRebuild rebuild, boolean isBooked) {
+            long archivedPosition = rebuild.getSeed().getArchivedPosition();
+            return new HistoryGap(
+                    "history_gap",
+                    rebuild.getStore(),
+                    archivedPosition,
+                    Math.max(archivedPosition, rebuild.getReportedPosition()),
+                    rebuild.getSeed().getPosition(),
+                    isBooked,
+                    Instant.ofEpochMilli(rebuild.getRecordedAtMs()).toString());
+        }
+
+        private HistoryGap combine(HistoryGap other) {
+            return new HistoryGap(
+                    kind,
+                    store,
+                    archivedPosition,
+                    Math.max(mergedPosition, other.mergedPosition),
+                    Math.max(restartPosition, other.restartPosition),
+                    isBooked && other.isBooked,
+                    recordedAt);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package com.valmere.escrow.hub.archive.discrepancy;
+
+import com.valmere.escrow.hub.archive.async.Futures;
+import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.hub.archive.query.OperationScanner;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.wire.ExcessReturn;
+import com.valmere.escrow.hub.wire.ExcessReturnQuery;
+import com.valmere.escrow.hub.wire.Reversal;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.Operation.OriginalSale;
+import com.valmere.escrow.runtime.NodeContext;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the sales of this node's stores with their reversals from all stores, which no single store can do.
+ * Confined to the event loop.
+ */
+public final class ExcessReturnFinder {
+    private static final long ROUND_INTERVAL_MS = 1_000;
+    /** About 100 MB. An older sale without an excess is forgotten, so its later returns are checked on their own. */
+    private static final int MAX_ORIGINAL_COUNT = 250_000;
+    /** A return can reach the archive a little before its original does. */
+    private static final long MISSING_ORIGINAL_DELAY_MS = 10_000;
+
+    /** The originals of one store that await a comparison. */
+    private static final class Backlog {
+        final Set<Identity> changed = new LinkedHashSet<>();
+        /** When each original that is not in the archive through {@link #searchedPosition} was first missed. */
+        final Map<Identity, Long> missedAtMs = new LinkedHashMap<>();
+
+        long searchedPosition;
+    }
+
+    private final NodeContext context;
+    private final ArchiveStorage storage;
+    private final long incarnation;
+    private final SequencedMap<OriginalSale, List<Reversal>> reversalsByOriginal = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Backlog> backlogByStore = new LinkedHashMap<>();
+    private final Long2ObjectSortedMap<ExcessReturn> excessById = new Long2ObjectAVLTreeMap<>();
+
+    public ExcessReturnFinder(NodeContext context, ArchiveStorage storage) {
+        this.context = context;
+        this.storage = storage;
+        this.incarnation = context.random().nextLong();
+    }
+
+    public void start() {
+        Futures.repeatThrottled(context.loop(), ROUND_INTERVAL_MS, this::runRound);
+    }
+
+    /** Ignores a reversal that it has already. Returns a value that changes when this node restarts. */
+    public long addReversals(List<Reversal> batch) {
+        for (Reversal reversal : batch) {
+            OriginalSale original = getOriginal(reversal);
+            List<Reversal> reversals = reversalsByOriginal.computeIfAbsent(original, this::listExcessReversals);
+            if (!reversals.contains(reversal)) {
+                reversals.add(reversal);
+                // A store checks each void itself.
+                if (reversals.size() > 1 || !reversal.getIsVoid()) {
+                    backlogByStore
+                            .computeIfAbsent(original.store(), _ -> new Backlog())
+                            .changed
+                            .add(original.identity());
+                }
+            }
+            if (reversalsByOriginal.size() > MAX_ORIGINAL_COUNT) {
+                reversalsByOriginal.pollFirstEntry();
+            }
+        }
+        return incarnation;
+    }
+
+    public List<ExcessReturn> listExcessReturns(ExcessReturnQuery query) {
+        return excessById.tailMap(query.getAfterId() + 1).values().stream()
+                .limit(query.getLimit())
+                .toList();
+    }
+
+    private List<Reversal> listExcessReversals(OriginalSale original) {
+        return new ArrayList<>(excessById
+                .getOrDefault(computeId(original), ExcessReturn.getDefaultInstance())
+                .getReversalsList());
+    }
+
+    /** Takes the stores one after another, so that the check uses one background thread at most. */
+    private CompletableFuture<Boolean> runRound() {
+        backlogByStore.values().removeIf(backlog -> backlog.changed.isEmpty() && backlog.missedAtMs.isEmpty());
+        TaskQueue checks = new TaskQueue(1);
+        return Futures.awaitAll(List.copyOf(backlogByStore.keySet()).stream()
+                        .map(store -> checks.submit(() -> checkStore(store))))
+                .thenApply(_ -> false);
+    }
+
+    private CompletableFuture<Void> checkStore(int store) {
+        Backlog backlog = Objects.requireNonNull(backlogByStore.get(store));
+        Set<Identity> changed = new LinkedHashSet<>(backlog.changed);
+        Set<Identity> missed = new LinkedHashSet<>(backlog.missedAtMs.keySet());
+        backlog.changed.clear();
+        long position = storage.getPosition(store);
+        List<Extent> allExtents = changed.isEmpty() ? List.of() : storage.getExtents(store, 0, position);
+        List<Extent> newExtents = storage.getExtents(store, backlog.searchedPosition, position);
+        return context.loop()
+                .runInBackground(() -> {
+                    Map<Identity, Operation> found = findOriginals(allExtents, changed);
+                    found.putAll(findOriginals(newExtents, missed));
+                    return found;
+                })
+                .handle((found, failure) -> {
+                    if (failure != null) {
+                        backlog.changed.addAll(changed);
+                        return null;
+                    }
+                    backlog.searchedPosition = position;
+                    missed.addAll(changed);
+                    missed.forEach(
+                            identity -> checkOriginal(new OriginalSale(store, identity), found.get(identity), backlog));
+                    return null;
+                });
+    }
+
+    private Map<Identity, Operation> findOriginals(List<Extent> extents, Set<Identity> identities) throws IOException {
+        Map<Identity, Operation> found = new HashMap<>();
+        new OperationScanner(storage)
+                .findOperations(extents, identities)
+                .forEach(recorded -> found.put(
+                        recorded.request().identity(), recorded.request().operation()));
+        return found;
+    }
+
+    private void checkOriginal(OriginalSale original, @Nullable Operation operation, Backlog backlog) {
+        List<Reversal> reversals = reversalsByOriginal.getOrDefault(original, listExcessReversals(original));
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (operation == null && storage.getCheckpointPosition(original.store()) > 0) {
+            // The sale may have been pruned.
+            backlog.missedAtMs.remove(original.identity());
+            return;
+        }
+        if (operation != null || reversals.isEmpty()) {
+            backlog.missedAtMs.remove(original.identity());
+        } else if (nowMs - backlog.missedAtMs.computeIfAbsent(original.identity(), _ -> nowMs)
+                < MISSING_ORIGINAL_DELAY_MS) {
+            return;
+        }
+        ExcessReturn excess =
+                computeExcess(computeId(original), operation instanceof Operation.Sale sale ? sale : null, reversals);
+        if (excess.getItemKeysCount() > 0 || excess.getPoints() > 0) {
+            excessById.put(excess.getId(), excess);
+        } else {
+            excessById.remove(excess.getId());
+        }
+    }
+
+    private static ExcessReturn computeExcess(long id, Operation.@Nullable Sale sale, List<Reversal> reversals) {
+        Long2LongAVLTreeMap excessByItem = new Long2LongAVLTreeMap();
+        Long2LongAVLTreeMap excessByAccount = new Long2LongAVLTreeMap();
+        for (Reversal reversal : reversals) {
+            for (int i = 0; i < reversal.getItemKeysCount(); i++) {
+                excessByItem.addTo(reversal.getItemKeys(i), reversal.getQuantities(i));
+            }
+            excessByAccount.addTo(reversal.getAccountKey(), reversal.getReversedPoints());
+        }
+        if (sale != null) {
+            sale.lines().forEach(line -> excessByItem.addTo(line.itemKey(), -line.quantity()));
+            excessByAccount.addTo(sale.accountKey(), -sale.earnPoints());
+        }
+        excessByItem.values().removeIf(quantity -> quantity <= 0);
+        return ExcessReturn.newBuilder()
+                .setId(id)
+                .setIsOriginalFound(sale != null)
+                .addAllReversals(reversals)
+                .addAllItemKeys(excessByItem.keySet())
+                .addAllQuantities(excessByItem.values())
+                .setPoints(excessByAccount
+                        .values()
+                        .longStream()
+                        .filter(points -> points > 0)
+                        .sum())
+                .build();
+    }
+
+    private static OriginalSale getOriginal(Reversal reversal) {
+        return new OriginalSale(
+                reversal.getOriginalStore(), new Identity(reversal.getOriginalTill(), reversal.getOriginalSequence()));
+    }
+
+    /** Returns a positive 62-bit hash. */
+    private static long computeId(OriginalSale original) {
+        long hash = HashCommon.murmurHash3(HashCommon.murmurHash3((long) original.store())
+                + original.identity().sequence());
+        for (char character : original.identity().till().toCharArray()) {
+            hash = HashCommon.murmurHash3(hash + character);
+        }
+        return (hash >>> 2) + 1;
+    }
+}

@@ -1,0 +1,142 @@
+package com.valmere.escrow.hub.archive.query;
+
+import com.valmere.escrow.hub.archive.async.Futures;
+import com.valmere.escrow.hub.wire.AuditRequest;
+import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.hub.wire.OperationQuery;
+import com.valmere.escrow.hub.wire.RenderedResponse;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.StorePositions;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Reaches the archive nodes from any hub node. Confined to the event loop. */
+public final class HistoryClient {
+    /** Covers a ledger query and the reader's wait for the archive. */
+    private static final long READ_TIMEOUT_MS = 8_000;
+
+    private static final long POSITIONS_TIMEOUT_MS = 1_000;
+    /** Covers the time for which a node holds a poll. */
+    private static final long AUDIT_TIMEOUT_MS = 6_500;
+
+    private static final long REBUILD_TIMEOUT_MS = 25_000;
+    private static final long SUSPICION_DURATION_MS = 5_000;
+
+    private final NodeContext context;
+    private final Rpc<HistoryRequest, HistoryResponse> rpc;
+    private final Map<NodeId, Long> failureTimeMsByNode = new HashMap<>();
+
+    public HistoryClient(NodeContext context, Rpc<HistoryRequest, HistoryResponse> rpc) {
+        this.context = context;
+        this.rpc = rpc;
+        context.network().addDisconnectListener(this::recordFailure);
+    }
+
+    /** Asks this hub's node for the store, or another hub's when that one fails. */
+    public CompletableFuture<RenderedResponse> readOperations(OperationQuery query) {
+        HistoryRequest request = createReadRequest(query);
+        return callAnyHub(Keys.getHomeShard(query.getStore(), context.shardCount()), request)
+                .thenApply(HistoryResponse::getRendered);
+    }
+
+    CompletableFuture<RenderedResponse> readOperationsAt(NodeId node, OperationQuery query) {
+        return callNode(node, createReadRequest(query), READ_TIMEOUT_MS).thenApply(HistoryResponse::getRendered);
+    }
+
+    public CompletableFuture<RenderedResponse> rebuildStore(int store) {
+        HistoryRequest request =
+                HistoryRequest.newBuilder().setRebuildStore(store).build();
+        return callThisHub(Keys.getHomeShard(store, context.shardCount()), request, REBUILD_TIMEOUT_MS)
+                .thenApply(HistoryResponse::getRendered);
+    }
+
+    /** Returns this hub's positions. It omits the stores of a node that does not answer. */
+    public CompletableFuture<Int2LongMap> getArchivedPositions() {
+        Int2LongMap positionByStore = new Int2LongOpenHashMap();
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(
+                                shard -> getPositions(NodeId.ofHub(context.id().replica(), shard))
+                                        .thenAccept(positionByStore::putAll)))
+                .handle((_, _) -> positionByStore);
+    }
+
+    public CompletableFuture<Int2LongMap> getPositions(NodeId node) {
+        HistoryRequest request =
+                HistoryRequest.newBuilder().setGetPositions(true).build();
+        return callNode(node, request, POSITIONS_TIMEOUT_MS).thenApply(response -> {
+            StorePositions positions = response.getPositions();
+            Int2LongMap positionByStore = new Int2LongOpenHashMap();
+            for (int i = 0; i < positions.getStoresCount(); i++) {
+                positionByStore.put(positions.getStores(i), positions.getPositions(i));
+            }
+            return positionByStore;
+        });
+    }
+
+    /** Polls {@code node} until the step is done. Fails with the step's error, or when the node does not answer. */
+    public CompletableFuture<AuditResponse> runAuditStep(NodeId node, AuditRequest step) {
+        return callNode(node, HistoryRequest.newBuilder().setAudit(step).build(), AUDIT_TIMEOUT_MS)
+                .thenApply(HistoryResponse::getAudit)
+                .thenCompose(response -> {
+                    if (!response.getError().isEmpty()) {
+                        throw new UnavailableException(response.getError());
+                    }
+                    return response.getIsRunning()
+                            ? runAuditStep(node, step)
+                            : CompletableFuture.completedFuture(response);
+                });
+    }
+
+    public CompletableFuture<HistoryResponse> callThisHub(int shard, HistoryRequest request, long timeoutMs) {
+        return callNode(NodeId.ofHub(context.id().replica(), shard), request, timeoutMs);
+    }
+
+    public CompletableFuture<HistoryResponse> callAnyHub(int shard, HistoryRequest request) {
+        List<NodeId> nodes = NodeId.ofHub(1, shard).getGroupMembers().stream()
+                .sorted(Comparator.comparing(this::isSuspected)
+                        .thenComparing(node -> node.replica() != context.id().replica()))
+                .toList();
+        CompletableFuture<HistoryResponse> response = callNode(nodes.getFirst(), request, READ_TIMEOUT_MS);
+        for (NodeId node : nodes.subList(1, nodes.size())) {
+            response = response.exceptionallyCompose(_ -> callNode(node, request, READ_TIMEOUT_MS));
+        }
+        return response;
+    }
+
+    private CompletableFuture<HistoryResponse> callNode(NodeId node, HistoryRequest request, long timeoutMs) {
+        return rpc.call(node, request, timeoutMs).whenComplete((_, failure) -> {
+            if (failure == null) {
+                failureTimeMsByNode.remove(node);
+            } else {
+                recordFailure(node);
+            }
+        });
+    }
+
+    private void recordFailure(NodeId node) {
+        if (node.role() == NodeId.Role.HUB && !node.equals(context.id())) {
+            failureTimeMsByNode.put(node, context.loop().getMonotonicTimeMs());
+        }
+    }
+
+    private boolean isSuspected(NodeId node) {
+        Long failureTimeMs = failureTimeMsByNode.get(node);
+        return failureTimeMs != null && context.loop().getMonotonicTimeMs() - failureTimeMs < SUSPICION_DURATION_MS;
+    }
+
+    private static HistoryRequest createReadRequest(OperationQuery query) {
+        return HistoryRequest.newBuilder().setReadOperations(query).build();
+    }
+}

@@ -1,0 +1,50 @@
+package com.valmere.escrow.hub.archive.query;
+
+import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.wire.OperationQuery;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Routes;
+import java.util.concurrent.CompletableFuture;
+
+/** The HTTP endpoints of a store's history. */
+public final class HistoryEndpoints {
+    private final HistoryClient client;
+
+    public HistoryEndpoints(HistoryClient client) {
+        this.client = client;
+    }
+
+    public void registerRoutes(Routes routes) {
+        routes.add("GET", "/v1/stores/{store}/operations", Routes.Access.READ, this::listOperations);
+        routes.add("GET", "/v1/stores/{store}/operations/{till}/{sequence}", Routes.Access.READ, this::getOperation);
+        routes.add("POST", "/v1/stores/{store}/rebuild", Routes.Access.ADMIN, this::rebuildStore);
+    }
+
+    private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {
+        return readOperations(createQuery(request)
+                .setAfterPosition(QueryParameters.getInteger(request, "after", 0, Long.MAX_VALUE, 0))
+                .setLimit(QueryParameters.getLimit(request)));
+    }
+
+    private CompletableFuture<HttpResponse> getOperation(HttpRequest request) {
+        return readOperations(createQuery(request)
+                .setTill(request.getPathParameter("till"))
+                .setSequence(QueryParameters.parseInteger(
+                        "sequence", request.getPathParameter("sequence"), 0, Long.MAX_VALUE)));
+    }
+
+    private static OperationQuery.Builder createQuery(HttpRequest request) {
+        return OperationQuery.newBuilder()
+                .setStore(QueryParameters.getStore(request))
+                .setAllowsStale(QueryParameters.allowsStale(request));
+    }
+
+    private CompletableFuture<HttpResponse> readOperations(OperationQuery.Builder query) {
+        return client.readOperations(query.build()).thenApply(RenderedResponses::toHttp);
+    }
+
+    private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
+        return client.rebuildStore(QueryParameters.getStore(request)).thenApply(RenderedResponses::toHttp);
+    }
+}

@@ -1,0 +1,313 @@
+package com.valmere.escrow.hub.archive.storage;
+
+import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.block.BlockMerger;
+import com.valmere.escrow.protocol.block.MalformedBlockException;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.StorePositions;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.UnavailableException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The history that this node holds. A position is visible only once everything up to it is fsynced.
+ *
+ * <p>A full block goes straight to a file. A small one goes to the {@link Journal}, and a periodic compaction merges
+ * each store's small blocks into its last file. Confined to the event loop, except where a method says otherwise.
+ */
+public final class ArchiveStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveStorage.class);
+    /** Small blocks of this total size start a compaction. At twice the size they are refused until it ends. */
+    private static final long COMPACTION_THRESHOLD_BYTES = 48 << 20;
+
+    private static final long COMPACTION_INTERVAL_MS = 120_000;
+    private static final long COMPACTION_RETRY_DELAY_MS = 5_000;
+    private static final int MAX_CONCURRENT_COMPACTIONS = 2;
+    private static final int MAX_CONCURRENT_WRITES = 4;
+
+    private final EventLoop loop;
+    private final BlockFiles files;
+    private final Journal journal;
+    private final Int2ObjectSortedMap<StoreHistory> histories = new Int2ObjectAVLTreeMap<>();
+    private final TaskQueue writes = new TaskQueue(MAX_CONCURRENT_WRITES);
+    private final List<IntConsumer> positionListeners = new CopyOnWriteArrayList<>();
+    private Consumer<Extent> corruptionListener = _ -> {};
+    private long journaledSizeBytes;
+    private boolean isCompacting;
+
+    public ArchiveStorage(NodeContext context) throws IOException {
+        loop = context.loop();
+        Disk directory = context.disk().openDirectory("archive");
+        files = new BlockFiles(directory.openDirectory("blocks"));
+        for (Int2ObjectMap.Entry<LongSortedSet> entry : files.recoverIndex().int2ObjectEntrySet()) {
+            recoverFiles(getHistory(entry.getIntKey()), entry.getValue());
+        }
+        journal = new Journal(loop, directory.openDirectory("journal"), this::addTailBlock);
+        loop.scheduleRepeatedly(COMPACTION_INTERVAL_MS, this::compactJournal);
+    }
+
+    /** Adds a listener that gets the store whose position rose. */
+    public void addPositionListener(IntConsumer listener) {
+        positionListeners.add(listener);
+    }
+
+    /** Sets the listener that gets each file which a read found corrupted or missing. */
+    public void setCorruptionListener(Consumer<Extent> listener) {
+        corruptionListener = listener;
+    }
+
+    public int[] getStores() {
+        return histories.keySet().toIntArray();
+    }
+
+    public long getPosition(int store) {
+        return histories.containsKey(store) ? getHistory(store).getPosition() : 0;
+    }
+
+    /** Completes with the store's position once it reaches {@code position}, or after {@code timeoutMs}. */
+    public CompletableFuture<Long> awaitPosition(int store, long position, long timeoutMs) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        IntConsumer listener = changedStore -> {
+            if (changedStore == store && getPosition(store) >= position) {
+                result.complete(getPosition(store));
+            }
+        };
+        EventLoop.Timer timeout = loop.schedule(timeoutMs, () -> result.complete(getPosition(store)));
+        positionListeners.add(listener);
+        listener.accept(store);
+        return result.whenComplete((_, _) -> {
+            timeout.cancel();
+            positionListeners.remove(listener);
+        });
+    }
+
+    public StorePositions getPositions(int[] stores) {
+        StorePositions.Builder positions = StorePositions.newBuilder();
+        for (int store : stores) {
+            positions.addStores(store).addPositions(getPosition(store));
+        }
+        return positions.build();
+    }
+
+    public List<Extent> getExtents(int store, long afterPosition, long lastPosition) {
+        return afterPosition >= 0 && afterPosition < getPosition(store) && afterPosition < lastPosition
+                ? getHistory(store).getExtents(afterPosition, lastPosition)
+                : List.of();
+    }
+
+    /** Makes {@code block} durable. It must start at its store's position, and the previous append must be over. */
+    public CompletableFuture<Void> append(Block block) {
+        StoreHistory history = getHistory(block.getStore());
+        if (block.getAfterPosition() != history.getPosition()) {
+            throw new IllegalArgumentException(block + " does not start at position " + history.getPosition());
+        }
+        if (block.getHeader().getIsFull()) {
+            return compactTail(history).thenCompose(_ -> writeFiles(history, () -> List.of(block)));
+        }
+        if (journaledSizeBytes >= COMPACTION_THRESHOLD_BYTES) {
+            compactJournal();
+        }
+        return journaledSizeBytes < 2 * COMPACTION_THRESHOLD_BYTES
+                ? journal.append(block)
+                : CompletableFuture.failedFuture(new UnavailableException("the archive journal is full"));
+    }
+
+    /** Replaces a corrupted file with the same positions of {@code blocks}, unless compaction has replaced it. */
+    public CompletableFuture<Void> repairFile(Extent file, List<Block> blocks) {
+        StoreHistory history = getHistory(file.store());
+        return history.getFileWrites()
+                .submit(() -> hasExtent(file)
+                        ? writeMergedFiles(history, file.afterPosition(), file.lastPosition(), blocks)
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private boolean hasExtent(Extent extent) {
+        return getExtents(extent.store(), extent.afterPosition(), extent.lastPosition())
+                .contains(extent);
+    }
+
+    /** Replaces the files that end at or before {@code checkpointPosition} with one pruned block. */
+    public CompletableFuture<Void> pruneHistory(int store, long checkpointPosition) {
+        StoreHistory history = getHistory(store);
+        return history.getFileWrites().submit(() -> {
+            List<Extent> oldFiles = history.advanceCheckpoint(checkpointPosition);
+            if (oldFiles.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            long position = oldFiles.getLast().lastPosition();
+            return writeFiles(history, () -> List.of(BlockEncoder.createPrunedBlock(store, 0, position)))
+                    .thenCompose(_ -> loop.runInBackground(() -> {
+                        for (Extent file : oldFiles.subList(1, oldFiles.size())) {
+                            files.deleteBlock(store, file.afterPosition());
+                        }
+                        return position;
+                    }))
+                    .thenAccept(history::markPruned);
+        });
+    }
+
+    public long getCheckpointPosition(int store) {
+        return histories.containsKey(store) ? getHistory(store).getCheckpointPosition() : 0;
+    }
+
+    /** Returns a block that covers at least {@code extent}. Blocking and thread-safe. */
+    public Block readBlock(Extent extent) throws IOException {
+        if (extent.tailBlock() != null) {
+            return extent.tailBlock();
+        }
+        try {
+            Block block = files.readBlock(extent.store(), extent.afterPosition());
+            checkCoverage(block.getHeader(), extent);
+            return block;
+        } catch (IOException e) {
+            throw reportCorruption(extent, e);
+        }
+    }
+
+    /** Decodes the operations of {@code extent} that follow {@code afterPosition}. Blocking and thread-safe. */
+    public BlockDecoder openExtent(Extent extent, long afterPosition) throws IOException {
+        return new BlockDecoder(
+                readBlock(extent), Math.max(afterPosition, extent.afterPosition()), extent.lastPosition());
+    }
+
+    /** Returns the header of {@link #readBlock}'s result. Blocking and thread-safe. */
+    public BlockHeader readHeader(Extent extent) throws IOException {
+        if (extent.tailBlock() != null) {
+            return extent.tailBlock().getHeader();
+        }
+        try {
+            BlockHeader header = files.readHeader(extent.store(), extent.afterPosition());
+            checkCoverage(header, extent);
+            return header;
+        } catch (IOException e) {
+            throw reportCorruption(extent, e);
+        }
+    }
+
+    private static void checkCoverage(BlockHeader header, Extent extent) throws MalformedBlockException {
+        if (header.getLastPosition() < extent.lastPosition()) {
+            throw new MalformedBlockException("the file ends at position " + header.getLastPosition());
+        }
+    }
+
+    private IOException reportCorruption(Extent extent, IOException cause) {
+        loop.execute(() -> corruptionListener.accept(extent));
+        return new IOException("cannot read " + extent + ": " + cause.getMessage(), cause);
+    }
+
+    private StoreHistory getHistory(int store) {
+        return histories.computeIfAbsent(store, StoreHistory::new);
+    }
+
+    private void recoverFiles(StoreHistory history, LongSortedSet starts) {
+        starts.forEach(start -> history.addFile(history.getFiledPosition(), start));
+        try {
+            BlockHeader header = files.readHeader(history.getStore(), starts.lastLong());
+            history.addFile(header.getAfterPosition(), header.getLastPosition());
+        } catch (IOException e) {
+            LOG.warn("The last archive file of store {} will be fetched again: {}", history.getStore(), e.toString());
+        }
+    }
+
+    private void addTailBlock(Block block) {
+        getHistory(block.getStore()).addTailBlock(block);
+        journaledSizeBytes += block.getBytes().size();
+        positionListeners.forEach(listener -> listener.accept(block.getStore()));
+    }
+
+    private void compactJournal() {
+        if (isCompacting || journaledSizeBytes == 0) {
+            return;
+        }
+        isCompacting = true;
+        journal.rotateSegment().thenCompose(this::compactSegmentsBefore).whenComplete((_, failure) -> {
+            if (failure != null) {
+                LOG.warn("Archive compaction failed and will be repeated: {}", failure.toString());
+            }
+            loop.schedule(failure == null ? 0 : COMPACTION_RETRY_DELAY_MS, () -> isCompacting = false);
+        });
+    }
+
+    private CompletableFuture<Void> compactSegmentsBefore(long segment) {
+        long compactedSizeBytes = journaledSizeBytes;
+        TaskQueue compactions = new TaskQueue(MAX_CONCURRENT_COMPACTIONS);
+        return CompletableFuture.allOf(List.copyOf(histories.values()).stream()
+                        .map(history -> compactions.submit(() -> compactTail(history)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> journal.deleteSegmentsBefore(segment))
+                .thenRun(() -> journaledSizeBytes -= compactedSizeBytes);
+    }
+
+    private CompletableFuture<Void> compactTail(StoreHistory history) {
+        return history.getFileWrites().submit(() -> {
+            List<Block> tail = history.copyTail();
+            Extent lastFile = history.getLastFile();
+            return tail.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : writeFiles(history, () -> mergeTail(lastFile, tail));
+        });
+    }
+
+    private List<Block> mergeTail(@Nullable Extent lastFile, List<Block> tail) throws MalformedBlockException {
+        long lastPosition = tail.getLast().getLastPosition();
+        if (lastFile != null) {
+            try {
+                if (!readHeader(lastFile).getIsFull()) {
+                    List<Block> blocks = new ArrayList<>(tail);
+                    blocks.addFirst(readBlock(lastFile));
+                    return BlockMerger.merge(blocks, lastFile.afterPosition(), lastPosition);
+                }
+            } catch (IOException e) {
+                LOG.warn("Compacting without the last file: {}", e.getMessage());
+            }
+        }
+        try {
+            return BlockMerger.merge(tail, lastFile == null ? 0 : lastFile.lastPosition(), lastPosition);
+        } catch (MalformedBlockException e) {
+            // Ingest checks checksums only. One store's invalid block must not keep the shared journal from shrinking.
+            LOG.error("Storing blocks without compaction: {}", e.getMessage());
+            return tail;
+        }
+    }
+
+    private CompletableFuture<Void> writeMergedFiles(
+            StoreHistory history, long afterPosition, long lastPosition, List<Block> blocks) {
+        // In reverse order, a crash leaves the corrupted file in place, and the repair is repeated.
+        return writeFiles(
+                history,
+                () -> BlockMerger.merge(blocks, afterPosition, lastPosition).reversed());
+    }
+
+    private CompletableFuture<Void> writeFiles(StoreHistory history, Callable<List<Block>> blockSupplier) {
+        return writes.submit(() -> loop.runInBackground(() -> {
+                    List<Block> blocks = blockSupplier.call();
+                    for (Block block : blocks) {
+                        files.writeBlock(block);
+                    }
+                    return blocks;
+                }))
+                .thenAccept(blocks -> {
+                    blocks.forEach(block -> history.addFile(block.getAfterPosition(), block.getLastPosition()));
+                    positionListeners.forEach(listener -> listener.accept(history.getStore()));
+                });
+    }
+}

@@ -1,0 +1,15 @@
+package com.valmere.escrow.hub.archive.storage;
+
+import com.valmere.escrow.protocol.block.Block;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The positions {@code (afterPosition, lastPosition]} of a store's history, which one block holds.
+ *
+ * @param tailBlock the block if it is in memory; otherwise it is the file that starts at {@code afterPosition}
+ */
+public record Extent(
+        int store,
+        long afterPosition,
+        long lastPosition,
+        @Nullable Block tailBlock) {}

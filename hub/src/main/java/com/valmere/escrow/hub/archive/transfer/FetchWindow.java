@@ -1,0 +1,127 @@
+package com.valmere.escrow.hub.archive.transfer;
+
+import com.valmere.escrow.protocol.wire.ArchiveRequest;
+import com.valmere.escrow.protocol.wire.ArchiveResponse;
+import com.valmere.escrow.protocol.wire.Chunk;
+import com.valmere.escrow.protocol.wire.Fetch;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Paces the fetches from one node, so that they fill its link but build only a short queue in it. Reports, borrows and
+ * Raft messages share that link, and wait behind whatever has already been sent.
+ *
+ * <p>The window follows the measured delivery rate times the minimum round trip plus a target queue delay. Confined
+ * to the event loop.
+ */
+final class FetchWindow {
+    private static final long MIN_WINDOW_BYTES = 24 << 10;
+    private static final long INITIAL_WINDOW_BYTES = 64 << 10;
+    private static final long MAX_WINDOW_BYTES = 8 << 20;
+    /** Below this, scheduling delays of a busy machine would be mistaken for a queue. */
+    private static final long MIN_TARGET_QUEUE_DELAY_MS = 40;
+
+    private static final long BASE_TIMEOUT_MS = 3_000;
+
+    private record Request(Fetch fetch, int expectedSizeBytes, CompletableFuture<Chunk> result) {}
+
+    private final EventLoop loop;
+    private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
+    private final NodeId source;
+    /** A first chunk tells the size of its block. Fetching it early lets one block follow another without a pause. */
+    private final Queue<Request> firstChunkRequests = new ArrayDeque<>();
+
+    private final Queue<Request> otherRequests = new ArrayDeque<>();
+    private long windowBytes = INITIAL_WINDOW_BYTES;
+    private long inFlightBytes;
+    private long minRoundTripMs = Long.MAX_VALUE;
+    private long lastRoundTripMs;
+    /** The window doubles each round trip, until a queue forms. */
+    private boolean isSlowStart = true;
+
+    FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source) {
+        this.loop = loop;
+        this.rpc = rpc;
+        this.source = source;
+    }
+
+    /** Queues {@code fetch}. Cancelling the result before it is sent withdraws it. */
+    CompletableFuture<Chunk> fetchChunk(Fetch fetch, int expectedSizeBytes) {
+        Request request = new Request(fetch, expectedSizeBytes, new CompletableFuture<>());
+        (fetch.getOffset() == 0 ? firstChunkRequests : otherRequests).add(request);
+        sendRequests();
+        return request.result();
+    }
+
+    private void sendRequests() {
+        while (inFlightBytes < windowBytes && !(firstChunkRequests.isEmpty() && otherRequests.isEmpty())) {
+            Request request = (firstChunkRequests.isEmpty() ? otherRequests : firstChunkRequests).remove();
+            if (!request.result().isDone()) {
+                sendRequest(request);
+            }
+        }
+    }
+
+    private void sendRequest(Request request) {
+        inFlightBytes += request.expectedSizeBytes();
+        long flightSizeBytes = inFlightBytes;
+        long sendTimeMs = loop.getMonotonicTimeMs();
+        long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
+        rpc.call(source, ArchiveRequest.newBuilder().setFetch(request.fetch()).build(), timeoutMs)
+                .whenComplete((response, failure) -> {
+                    inFlightBytes -= request.expectedSizeBytes();
+                    long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;
+                    if (failure == null) {
+                        adjustWindow(
+                                request.expectedSizeBytes(),
+                                flightSizeBytes,
+                                elapsedMs - response.getChunk().getServiceTimeMs());
+                        request.result().complete(response.getChunk());
+                    } else {
+                        if (elapsedMs >= timeoutMs) {
+                            resetAfterTimeout();
+                        }
+                        request.result().completeExceptionally(failure);
+                    }
+                    sendRequests();
+                });
+    }
+
+    /** The link delivered {@code flightSizeBytes} within {@code roundTripMs}. */
+    private void adjustWindow(int sizeBytes, long flightSizeBytes, long roundTripMs) {
+        lastRoundTripMs = Math.max(1, roundTripMs);
+        minRoundTripMs = Math.min(minRoundTripMs, lastRoundTripMs);
+        long targetRoundTripMs = minRoundTripMs + Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
+        long idealBytes = flightSizeBytes * targetRoundTripMs / lastRoundTripMs;
+        isSlowStart &= lastRoundTripMs <= (minRoundTripMs + targetRoundTripMs) / 2;
+        if (lastRoundTripMs <= targetRoundTripMs) {
+            // A window that was not filled has not been tested, so it grows to twice its use at most.
+            long grownBytes = Math.min(
+                    isSlowStart ? windowBytes + sizeBytes : idealBytes, 2 * Math.max(flightSizeBytes, inFlightBytes));
+            windowBytes = Math.clamp(grownBytes, windowBytes, MAX_WINDOW_BYTES);
+        } else if (idealBytes < windowBytes) {
+            // One late response moves the window a quarter of the way, so that a single pause does not close it.
+            windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - (windowBytes - idealBytes) / 4);
+        }
+    }
+
+    /** The node is down or cut off, so the queued requests fail now and their blocks can come from another node. */
+    private void resetAfterTimeout() {
+        windowBytes = MIN_WINDOW_BYTES;
+        minRoundTripMs = Long.MAX_VALUE;
+        isSlowStart = true;
+        List<Request> queuedRequests = new ArrayList<>(firstChunkRequests);
+        queuedRequests.addAll(otherRequests);
+        firstChunkRequests.clear();
+        otherRequests.clear();
+        UnavailableException failure = new UnavailableException(source + " did not answer an earlier fetch");
+        queuedRequests.forEach(request -> request.result().completeExceptionally(failure));
+    }
+}
