@@ -43,6 +43,8 @@ public record FlashSaleScenario(
         BUSY(3),
         /** No customer comes to the stores that are cut off. */
         DESERTED(3),
+        /** Customers come to those stores until the cut, and then no more. */
+        EMPTIED(3),
         /** All units are first split evenly over the stores. */
         BUSY_EVEN(3),
         DESERTED_EVEN(3);
@@ -58,7 +60,7 @@ public record FlashSaleScenario(
         }
 
         private boolean isDeserted() {
-            return this == DESERTED || this == DESERTED_EVEN;
+            return this == DESERTED || this == EMPTIED || this == DESERTED_EVEN;
         }
 
         private boolean isEvenSplit() {
@@ -116,7 +118,13 @@ public record FlashSaleScenario(
         }
         Window window = CheckedRun.createWindow(chain, Duration.ZERO, duration);
         CompletableFuture<LoadResult> load =
-                run.startLoad(busyStores, createDemand(round, busyStores, storeCount), window, false);
+                run.startLoad(busyStores, createDemand(round, busyStores, storeCount, 1), window, false);
+        if (round == Round.EMPTIED) {
+            Pacing earlyDemand =
+                    createDemand(round, cutStores, storeCount, (double) cutStores.size() / busyStores.size());
+            chain.await(run.startLoad(
+                    cutStores, earlyDemand, CheckedRun.createWindow(chain, Duration.ZERO, timeBeforeCut), false));
+        }
         if (round.hasCut() && !round.isEvenSplit()) {
             chain.sleepUntil(window.startNs() + timeBeforeCut.toNanos());
             chain.setCut(cutStores, true);
@@ -159,7 +167,7 @@ public record FlashSaleScenario(
         hub.waitForPropagation();
     }
 
-    private Pacing createDemand(Round round, List<Integer> busyStores, int storeCount) {
+    private Pacing createDemand(Round round, List<Integer> busyStores, int storeCount, double share) {
         List<Integer> ranking = new ArrayList<>(busyStores);
         Collections.shuffle(ranking, new SplittableRandom(seed));
         double[] weights = new double[storeCount + 1];
@@ -168,7 +176,7 @@ public record FlashSaleScenario(
             weights[ranking.get(rank - 1)] = StrictMath.pow(rank, -ZIPF_EXPONENT);
             totalWeight += weights[ranking.get(rank - 1)];
         }
-        double ratePerWeight = 1e9 * round.attemptsPerUnit * unitCount / duration.toNanos() / totalWeight;
+        double ratePerWeight = share * 1e9 * round.attemptsPerUnit * unitCount / duration.toNanos() / totalWeight;
         return new Pacing.OpenLoop(store -> weights[store] * ratePerWeight);
     }
 
