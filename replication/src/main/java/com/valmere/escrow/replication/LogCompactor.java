@@ -3,6 +3,7 @@ package com.valmere.escrow.replication;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -52,7 +53,7 @@ final class LogCompactor {
     }
 
     /** Discards entries up to the durable {@code snapshotIndex}, but tries to keep those after {@code neededIndex}. */
-    void compactLog(long snapshotIndex, long neededIndex) {
+    void compactLog(long snapshotIndex, long neededIndex) throws IOException {
         pins.values().removeIf(pin -> pin.expiryTimeMs() < context.loop().getMonotonicTimeMs());
         for (Pin pin : pins.values()) {
             neededIndex = Math.min(neededIndex, pin.index());

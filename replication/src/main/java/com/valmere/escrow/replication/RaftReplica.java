@@ -121,8 +121,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     @Override
     public void handleProgress() throws IOException {
-        // The followers store the next batch while this node applies the last one.
         proposeBatch();
+        if (state.getAppliedIndex() < log.getCommitIndex()) {
+            // An append or its acknowledgement must not wait while this node applies the previous entry.
+            context.network().flush();
+        }
         state.applyCommittedEntries();
         gate.checkProgress();
         updateLeadership();
@@ -177,12 +180,12 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
             isProposalScheduled = true;
             context.loop().execute(() -> {
                 isProposalScheduled = false;
-                proposeBatch();
+                IoTask.runOrHalt(context.loop(), this::proposeBatch);
             });
         }
     }
 
-    private void proposeBatch() {
+    private void proposeBatch() throws IOException {
         if (!isLeader || consensus == null || !consensus.isElected() || log.getCommitIndex() < log.getLastIndex()) {
             return;
         }

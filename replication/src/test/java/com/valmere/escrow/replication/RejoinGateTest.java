@@ -114,17 +114,18 @@ class RejoinGateTest {
     /** A sealed old copy is what the rollback of a virtual machine looks like. */
     @Test
     void detectsARollbackThatOnlyAPeerHasWitnessed() throws IOException {
-        SimulatedDisk rolledBack = a.getDisk().copy();
-        RaftReplicaFactory.trustDisk(rolledBack, a.getId());
+        SimulatedDisk rolledBack = b.getDisk().copy();
+        RaftReplicaFactory.trustDisk(rolledBack, b.getId());
+        c.host.crash();
         group.commitCommands(5);
         group.members.forEach(member -> member.host.crash());
-        a.host.replaceDisk(rolledBack);
+        b.host.replaceDisk(rolledBack);
 
         a.start();
-        c.start();
+        b.start();
 
         assertNoLeaderIsElected();
-        b.start();
+        c.start();
         group.awaitConvergence();
     }
 

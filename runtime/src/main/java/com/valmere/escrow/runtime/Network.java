@@ -21,6 +21,9 @@ public interface Network {
     /** Never blocks. Drops the message if the bounded queue to {@code recipient} is full. */
     void send(NodeId recipient, Channel channel, ByteString payload);
 
+    /** Writes queued messages to their sockets now, instead of when the loop has run its ready tasks. */
+    void flush();
+
     /** Sets the one handler of {@code channel}. */
     void subscribe(Channel channel, MessageHandler handler);
 

@@ -20,7 +20,7 @@ final class SimulatedEventLoop implements EventLoop {
     private boolean isDrainScheduled;
     private boolean isPaused;
     private boolean isStopped;
-    private boolean isInForegroundTask;
+
     private long blockedUntilMs;
 
     SimulatedEventLoop(Simulator simulator, SimulatedHost host, RandomGenerator random) {
@@ -64,12 +64,13 @@ final class SimulatedEventLoop implements EventLoop {
         CompletableFuture<T> result = new CompletableFuture<>();
         runAfterBackgroundDelay(() -> {
             try {
-                isInForegroundTask = false;
                 T value = task.call();
                 runAfterBackgroundDelay(() -> result.complete(value));
             } catch (Exception e) {
                 runAfterBackgroundDelay(() -> result.completeExceptionally(e));
             }
+            // The task's fsyncs delay its result, but not the loop.
+            blockedUntilMs = 0;
         });
         return result;
     }
@@ -93,9 +94,7 @@ final class SimulatedEventLoop implements EventLoop {
 
     /** Makes the running task last {@code durationMs} longer: its clock jumps, and all that follows it waits. */
     void blockTask(long durationMs) {
-        if (isInForegroundTask) {
-            blockedUntilMs = simulator.getTimeMs() + getBlockedTimeMs() + durationMs;
-        }
+        blockedUntilMs = simulator.getTimeMs() + getBlockedTimeMs() + durationMs;
     }
 
     /** Returns how far the loop's last task reaches beyond the world's time. */
@@ -122,7 +121,9 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private void runAfterBackgroundDelay(Runnable task) {
-        long delayUs = 1 + random.nextLong(1 + host.getMaxBackgroundDelayUs() / 2);
+        long delayUs = getBlockedTimeMs() * Simulator.MICROS_PER_MILLI
+                + 1
+                + random.nextLong(1 + host.getMaxBackgroundDelayUs() / 2);
         simulator.scheduleAt(simulator.getTimeUs() + delayUs, () -> dispatch(task));
     }
 
@@ -145,7 +146,7 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private void runTask(Runnable task) {
-        isInForegroundTask = true;
+
         try {
             task.run();
         } catch (RuntimeException | AssertionError e) {

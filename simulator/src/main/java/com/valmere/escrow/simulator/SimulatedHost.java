@@ -94,7 +94,7 @@ public final class SimulatedHost {
         maxBackgroundDelayUs = delayMs * Simulator.MICROS_PER_MILLI;
     }
 
-    /** Makes each fsync of the current disk block the event loop that calls it. The default is no time at all. */
+    /** Makes each fsync of the current disk block the task that calls it. The default is no time at all. */
     public void setSyncTimeMs(long syncTimeMs) {
         disk.setSyncListener(() -> {
             if (process != null) {

@@ -56,6 +56,10 @@ final class SimulatedProcess implements Network {
         }
     }
 
+    /** Nothing is queued: {@link #send} transmits at once. */
+    @Override
+    public void flush() {}
+
     @Override
     public void subscribe(Channel channel, MessageHandler handler) {
         if (handlers.putIfAbsent(channel, handler) != null) {

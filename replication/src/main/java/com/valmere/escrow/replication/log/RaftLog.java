@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's durable Raft state: term, vote and entries. Confined to the event loop.
@@ -46,6 +47,8 @@ public final class RaftLog implements Closeable {
     private boolean isOriginal;
     private LogRecord lastReadRecord = LogRecord.getDefaultInstance();
     private long lastReadLocation;
+    private @Nullable RecordWrite runningWrite;
+    private long unflushedBytes;
 
     private RaftLog(SegmentChain segments, long maxCacheBytes) {
         this.segments = segments;
@@ -140,6 +143,7 @@ public final class RaftLog implements Closeable {
         addToIndex(entry);
         cache.put(getLastIndex(), entry);
         cacheBytes += entry.getSerializedSize();
+        unflushedBytes += entry.getSerializedSize();
         isDirty = true;
     }
 
@@ -160,7 +164,9 @@ public final class RaftLog implements Closeable {
     }
 
     /** Removes the entries up to {@code index}, which a durable snapshot covers. */
-    public void discardThrough(long index) {
+    public void discardThrough(long index) throws IOException {
+        // The last durable record, which holds the term, must not be in a released segment.
+        finishFlush();
         int count = (int) Math.min(index - baseIndex, locations.size());
         if (count <= 0) {
             return;
@@ -176,11 +182,24 @@ public final class RaftLog implements Closeable {
         locations.removeElements(0, count);
     }
 
+    /** Returns whether there are changes that no flush has taken. */
     public boolean isDirty() {
         return isDirty;
     }
 
+    /** Returns the size of the entries that no flush has taken. */
+    public long getUnflushedBytes() {
+        return unflushedBytes;
+    }
+
     public void flush() throws IOException {
+        startFlush();
+        finishFlush();
+    }
+
+    /** Takes all changes into a write that any thread may run. They count as durable after {@link #finishFlush}. */
+    public RecordWrite startFlush() throws IOException {
+        finishFlush();
         long flushedIndex = baseIndex + locations.size();
         LogRecord.Builder record = LogRecord.newBuilder()
                 .setNumber(recordNumber + 1)
@@ -195,10 +214,23 @@ public final class RaftLog implements Closeable {
         for (long index = flushedIndex + 1; index <= getLastIndex(); index++) {
             record.addEntries(Objects.requireNonNull(cache.get(index)));
         }
-        addLocations(segments.appendRecord(record));
-        recordNumber++;
+        RecordWrite write = segments.prepareRecord(record);
+        runningWrite = write;
+        addLocations(write.getLocation());
         isDirty = false;
-        while (cacheBytes > maxCacheBytes) {
+        unflushedBytes = 0;
+        return write;
+    }
+
+    /** Completes the write that was started last, if any, on this thread unless another has begun it. */
+    public void finishFlush() throws IOException {
+        if (runningWrite == null) {
+            return;
+        }
+        runningWrite.complete();
+        runningWrite = null;
+        recordNumber++;
+        while (cacheBytes > maxCacheBytes && cache.size() > terms.size() - locations.size()) {
             evictEntry(getLastIndex() - cache.size() + 1);
         }
     }
@@ -215,6 +247,7 @@ public final class RaftLog implements Closeable {
 
     /** Durably moves the record number past any that an earlier disk of this node can have reached. */
     public void skipRecordNumbers(long witnessedNumber) throws IOException {
+        finishFlush();
         recordNumber = Math.max(recordNumber, witnessedNumber) + RECORD_NUMBER_GAP;
         flush();
     }

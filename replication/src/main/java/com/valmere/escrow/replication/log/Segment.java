@@ -88,15 +88,13 @@ final class Segment implements Closeable {
         file.sync();
     }
 
-    /** Writes and syncs {@code record}, and returns its offset. */
-    int appendRecord(LogRecord record, boolean isFinal) throws IOException {
+    /** Reserves the next frame for {@code record}, and returns its write, which has not started. */
+    RecordWrite prepareRecord(LogRecord record, boolean isFinal) throws IOException {
         ByteBuffer frame = Frames.encodeFrame(record, isFinal);
         int offset = endOffset;
         endOffset = Math.addExact(offset, frame.remaining());
         isSealed = isFinal;
-        file.write(offset, frame);
-        file.sync();
-        return offset;
+        return new RecordWrite(file, number, offset, frame);
     }
 
     LogRecord readRecord(int offset) throws IOException {

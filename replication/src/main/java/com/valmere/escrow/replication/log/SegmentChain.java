@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * number and its offset. Confined to the event loop; segments are created and deleted in the background.
  */
 final class SegmentChain implements Closeable {
-    /** Segments double from this size, so that a new node writes few zeros. */
+    /** Segments grow from this size, so that a new node writes few zeros. */
     private static final int FIRST_SEGMENT_SIZE_BYTES = 1 << 10;
 
     private static final int GROWTH_FACTOR = 16;
@@ -39,7 +39,7 @@ final class SegmentChain implements Closeable {
             if (name.matches("[01]\\d{9}\\" + Segment.SUFFIX)) {
                 recoverSegment(Integer.parseInt(name, 0, 10, 10), (segment, offset, record) -> {
                     isOriginalFile[0] = record.getFileIdentity() == segment.getFileIdentity();
-                    visitor.accept(record, toLocation(segment, offset));
+                    visitor.accept(record, toLocation(segment.getNumber(), offset));
                 });
             }
         }
@@ -53,19 +53,19 @@ final class SegmentChain implements Closeable {
         return isOriginalFile[0];
     }
 
-    /** Makes {@code record} durable with one write and one fsync, and returns its location. */
-    long appendRecord(LogRecord.Builder builder) throws IOException {
+    /** Returns the write of the next record. It must be complete before another one is prepared. */
+    RecordWrite prepareRecord(LogRecord.Builder builder) throws IOException {
         Segment active = segments.getLast();
         LogRecord record = builder.setFileIdentity(active.getFileIdentity()).build();
         // Without a spare the file simply grows, which is slower but never waits.
         boolean isFinal = spare != null
                 && active.getUsedBytes() + 2L * record.getSerializedSize() >= active.getPreallocatedBytes();
-        long location = toLocation(active, active.appendRecord(record, isFinal));
+        RecordWrite write = active.prepareRecord(record, isFinal);
         if (isFinal) {
             segments.add(spare);
             spare = null;
         }
-        return location;
+        return write;
     }
 
     LogRecord readRecord(long location) throws IOException {
@@ -145,8 +145,8 @@ final class SegmentChain implements Closeable {
         return segments.getLast().getNumber() + 1;
     }
 
-    private static long toLocation(Segment segment, int offset) {
-        return (long) segment.getNumber() << Integer.SIZE | offset;
+    static long toLocation(int segmentNumber, int offset) {
+        return (long) segmentNumber << Integer.SIZE | offset;
     }
 
     private static int getSegmentNumber(long location) {

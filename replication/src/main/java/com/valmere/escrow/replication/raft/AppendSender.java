@@ -48,7 +48,7 @@ final class AppendSender {
     private final LoopExecutor executor;
     private final BiConsumer<NodeId, RaftEnvelope.Builder> output;
     private final List<Follower> followers;
-    private boolean isHeartbeatScheduled;
+    private EventLoop.@Nullable Timer heartbeatTimer;
     private long lastUnreadableIndex;
 
     AppendSender(
@@ -99,6 +99,12 @@ final class AppendSender {
         if (state.nextIndex() <= log.getLastIndex() && state.nextIndex() > getFirstPreviousIndex()) {
             node.sendAppendEntriesRequest(follower.member);
         }
+    }
+
+    void handleDisconnect(NodeId peer) {
+        followers.stream()
+                .filter(follower -> follower.member.nodeId().equals(peer))
+                .forEach(follower -> follower.lastResponseTimeMs = Long.MIN_VALUE);
     }
 
     /** Tells {@code recipient} the commit index now. */
@@ -163,7 +169,7 @@ final class AppendSender {
         follower.flowSequence = flowSequence == 0 ? follower.flowSequence : flowSequence;
         follower.nextHeartbeatTimeMs = loop.getMonotonicTimeMs() + settings.heartbeatIntervalMs();
         output.accept(follower.member.nodeId(), createEnvelope().setAppend(append));
-        scheduleHeartbeats(settings.heartbeatIntervalMs());
+        scheduleHeartbeats();
     }
 
     private void addEntries(Append.Builder append, long previousIndex, int entryCount) throws IOException {
@@ -186,27 +192,26 @@ final class AppendSender {
         }
     }
 
-    private void scheduleHeartbeats(long delayMs) {
-        if (!isHeartbeatScheduled) {
-            isHeartbeatScheduled = true;
-            executor.scheduleTask(delayMs, this::sendDueHeartbeats);
+    /** Moves the timer with every message, so that it wakes the process only when a heartbeat is due. */
+    private void scheduleHeartbeats() {
+
+        if (heartbeatTimer != null) {
+            heartbeatTimer.cancel();
         }
+        long nowMs = loop.getMonotonicTimeMs();
+        long dueTimeMs = Math.min(followers.getFirst().nextHeartbeatTimeMs, followers.getLast().nextHeartbeatTimeMs);
+        heartbeatTimer = executor.scheduleTask(Math.max(dueTimeMs, nowMs + 1) - nowMs, this::sendDueHeartbeats);
     }
 
     private void sendDueHeartbeats() throws IOException {
-        if (node.state().leaderState() == null) {
-            isHeartbeatScheduled = false;
-            return;
-        }
-        long nextTimeMs = Long.MAX_VALUE;
-        for (Follower follower : followers) {
-            if (isHeartbeatDue(follower)) {
-                sendHeartbeat(follower);
+        if (node.state().leaderState() != null) {
+            for (Follower follower : followers) {
+                if (isHeartbeatDue(follower)) {
+                    sendHeartbeat(follower);
+                }
             }
-            nextTimeMs = Math.min(nextTimeMs, follower.nextHeartbeatTimeMs);
+            scheduleHeartbeats();
         }
-        isHeartbeatScheduled = false;
-        scheduleHeartbeats(Math.max(1, nextTimeMs - loop.getMonotonicTimeMs()));
     }
 
     /** Repeats the sequence number of an unanswered append: if that was lost, the response ends the wait for it. */

@@ -20,6 +20,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
@@ -59,6 +60,7 @@ public final class Consensus {
     }
 
     private final NodeContext context;
+    private final RaftSettings settings;
     private final RaftLog log;
     private final Owner owner;
     private final LogAdapter logAdapter;
@@ -66,17 +68,20 @@ public final class Consensus {
     private final RaftClock clock;
     private final RaftNodeImpl node;
     private final AppendSender appendSender;
+    private final LeaderFlusher leaderFlusher;
     private final FailureDetector failureDetector;
     private long leaderCommitIndex;
+    private long nextResponseTimeMs = Long.MIN_VALUE;
 
     public Consensus(
             NodeContext context, RaftSettings settings, RaftLog log, DoubleConsumer syncDurations, Owner owner) {
         this.context = context;
+        this.settings = settings;
         this.log = log;
         this.owner = owner;
         // MicroRaft's own timeout only makes a leader without a quorum step down.
         long quorumTimeoutSeconds = Math.ceilDiv(settings.getMaxLeaderTimeoutMs(), 1000) + 1;
-        logAdapter = new LogAdapter(context, settings, log, syncDurations);
+        logAdapter = new LogAdapter(context, log, syncDurations);
         executor = new LoopExecutor(context.loop(), this::finishTask);
         clock = new RaftClock(context.loop(), quorumTimeoutSeconds * 1000);
         node = (RaftNodeImpl) RaftNode.newBuilder()
@@ -100,6 +105,7 @@ public final class Consensus {
                 .setRandom(new Random(context.random().nextLong()))
                 .build();
         appendSender = new AppendSender(context.loop(), settings, log, node, executor, this::sendEnvelope);
+        leaderFlusher = new LeaderFlusher(settings, log, logAdapter, node, executor);
         failureDetector = new FailureDetector(context.id(), context.loop(), settings, executor, this::startCampaign);
     }
 
@@ -131,13 +137,14 @@ public final class Consensus {
     }
 
     /** Appends {@code entry} to the leader's log, and sends it. */
-    public void appendEntry(Entry entry) {
+    public void appendEntry(Entry entry) throws IOException {
         node.replicate(new LogAdapter.Operation(entry)).exceptionally(failure -> {
             if (isElected()) {
                 context.loop().halt("MicroRaft refused its leader's entry", failure);
             }
             return null;
         });
+        leaderFlusher.flushNewEntries();
     }
 
     /** Returns the current commit index, once a quorum has confirmed that this node still leads. */
@@ -179,6 +186,7 @@ public final class Consensus {
 
     public void handleDisconnect(NodeId peer) {
         failureDetector.handleDisconnect(peer);
+        appendSender.handleDisconnect(peer);
     }
 
     public void handleEnvelope(NodeId sender, RaftEnvelope envelope) throws InvalidProtocolBufferException {
@@ -240,6 +248,8 @@ public final class Consensus {
         if (node.state().leader() != null) {
             executor.resetElectionBackoff();
         }
+        leaderFlusher.flushNewEntries();
+        log.runMaintenance(context.loop(), settings.segmentSizeBytes());
         owner.handleProgress();
     }
 
@@ -247,11 +257,22 @@ public final class Consensus {
         switch (message) {
             case AppendEntriesRequest request -> appendSender.sendAppend(recipient, request);
             case InstallSnapshotRequest request -> appendSender.sendOldEntries(recipient, request);
+            case AppendEntriesSuccessResponse response when isRedundant(response) -> {}
             default -> {
                 logAdapter.flush();
                 sendEnvelope(recipient, MessageCodec.encodeMessage(message, log.getCommitIndex()));
             }
         }
+    }
+
+    /** A leader needs an answer to its heartbeats only often enough to know that it has a quorum. */
+    private boolean isRedundant(AppendEntriesSuccessResponse response) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (response.getFlowControlSequenceNumber() == 0 && nowMs < nextResponseTimeMs) {
+            return true;
+        }
+        nextResponseTimeMs = nowMs + 2 * settings.leaderTimeoutMs();
+        return false;
     }
 
     private void sendEnvelope(NodeId recipient, RaftEnvelope.Builder builder) {

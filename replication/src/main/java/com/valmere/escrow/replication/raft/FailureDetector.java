@@ -50,12 +50,15 @@ final class FailureDetector {
         restartTimeout();
     }
 
+    /** Moves the timer, so that it does not wake a process whose leader is alive. */
     void restartTimeout() {
         lastContactTimeMs = loop.getMonotonicTimeMs();
         isDisconnected = false;
-        if (timer == null) {
-            scheduleCheck();
+
+        if (timer != null) {
+            timer.cancel();
         }
+        scheduleCheck();
     }
 
     void handleDisconnect(NodeId peer) {

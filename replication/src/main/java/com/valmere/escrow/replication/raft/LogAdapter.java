@@ -1,7 +1,7 @@
 package com.valmere.escrow.replication.raft;
 
-import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.log.RecordWrite;
 import com.valmere.escrow.replication.wire.Entry;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +42,17 @@ final class LogAdapter implements RaftStore {
     }
 
     private final NodeContext context;
-    private final RaftSettings settings;
+
     private final RaftLog log;
     private final DoubleConsumer syncDurations;
     private final long[] recentSyncTimesMs = new long[SYNC_SAMPLE_COUNT];
+    private long syncCount;
     private long minSyncTimeMs;
     private long maxSyncTimeMs;
 
-    LogAdapter(NodeContext context, RaftSettings settings, RaftLog log, DoubleConsumer syncDurations) {
+    LogAdapter(NodeContext context, RaftLog log, DoubleConsumer syncDurations) {
         this.context = context;
-        this.settings = settings;
+
         this.log = log;
         this.syncDurations = syncDurations;
     }
@@ -130,24 +132,45 @@ final class LogAdapter implements RaftStore {
 
     @Override
     public void flush() throws IOException {
-        if (!log.isDirty()) {
-            return;
-        }
-        long startTimeMs = context.loop().getMonotonicTimeMs();
         try {
-            log.flush();
+            log.finishFlush();
+            if (log.isDirty()) {
+                recordSyncTime(completeWrite(log.startFlush()));
+                log.finishFlush();
+            }
         } catch (IOException e) {
-            // A failed fsync cannot be retried: the kernel may have dropped the pages.
-            context.loop().halt("cannot write the Raft log: " + e.getMessage(), e);
+            haltOnWriteFailure(e);
             throw e;
         }
-        recordSyncTime(context.loop().getMonotonicTimeMs() - startTimeMs);
-        log.runMaintenance(context.loop(), settings.segmentSizeBytes());
+    }
+
+    /** Flushes on another thread, and completes on the loop. */
+    CompletableFuture<?> flushInBackground() throws IOException {
+        RecordWrite write = log.startFlush();
+        return context.loop().runInBackground(() -> completeWrite(write)).whenComplete((durationMs, failure) -> {
+            if (failure == null) {
+                recordSyncTime(durationMs);
+            } else {
+                haltOnWriteFailure(failure);
+            }
+        });
+    }
+
+    /** Returns the duration in milliseconds. */
+    private long completeWrite(RecordWrite write) throws IOException {
+        long startTimeMs = context.loop().getMonotonicTimeMs();
+        write.complete();
+        return context.loop().getMonotonicTimeMs() - startTimeMs;
+    }
+
+    /** A failed fsync cannot be retried: the kernel may have dropped the pages. */
+    private void haltOnWriteFailure(Throwable failure) {
+        context.loop().halt("cannot write the Raft log: " + failure.getMessage(), failure);
     }
 
     private void recordSyncTime(long durationMs) {
         syncDurations.accept(durationMs / 1000.0);
-        recentSyncTimesMs[(int) (log.getRecordNumber() % SYNC_SAMPLE_COUNT)] = durationMs;
+        recentSyncTimesMs[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = durationMs;
         minSyncTimeMs = durationMs;
         maxSyncTimeMs = durationMs;
         for (long timeMs : recentSyncTimesMs) {

@@ -3,6 +3,7 @@ package com.valmere.escrow.replication.raft;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.runtime.EventLoop;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.util.concurrent.TimeUnit;
 
@@ -26,20 +27,26 @@ final class LoopExecutor implements RaftNodeExecutor {
         task.run();
     }
 
-    /** MicroRaft submits only the leader's flush, which must not start before the appends are on the wire. */
+    /** MicroRaft submits only a flush of its log on this thread, which {@link LeaderFlusher} replaces. */
     @Override
-    public void submit(Runnable task) {
-        loop.execute(() -> runTask(task::run));
-    }
+    public void submit(Runnable task) {}
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
+        if (task instanceof LeaderBackoffResetTask) {
+            // Heartbeats detect a lost append sooner, and need no timer of their own.
+            return;
+        }
         long delayMs = unit.toMillis(delay);
         if (task instanceof LeaderElectionTimeoutTask) {
             // With a fixed timeout, voters whose fsync takes longer would never elect anyone.
             delayMs <<= Math.min(electionCount++, MAX_ELECTION_BACKOFF_POWER);
         }
         scheduleTask(delayMs, task::run);
+    }
+
+    void executeLater(IoTask task) {
+        loop.execute(() -> runTask(task));
     }
 
     EventLoop.Timer scheduleTask(long delayMs, IoTask task) {

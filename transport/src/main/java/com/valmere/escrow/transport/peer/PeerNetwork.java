@@ -109,6 +109,11 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
+    public void flush() {
+        loop.flushOutput();
+    }
+
+    @Override
     public void subscribe(Channel channel, MessageHandler handler) {
         if (subscriptions[channel.getId()] != null) {
             throw new IllegalStateException("channel " + channel + " already has a handler");

@@ -1,0 +1,68 @@
+package com.valmere.escrow.replication.raft;
+
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.log.RaftLog;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
+import java.io.IOException;
+
+/**
+ * Syncs a leader's entries while its followers do. The leader counts toward a quorum only up to what it has synced.
+ *
+ * <p>A small entry on a fast disk is synced on the event loop, which saves two wake-ups. Anything else is synced in the
+ * background: the loop reads the next requests meanwhile, and the entry commits with whichever two disks are fastest.
+ */
+final class LeaderFlusher {
+    private static final long MAX_INLINE_SIZE_BYTES = 1 << 10;
+    private static final long MAX_INLINE_SYNC_TIME_MS = 3;
+
+    private final RaftSettings settings;
+    private final RaftLog log;
+    private final LogAdapter logAdapter;
+    private final RaftNodeImpl node;
+    private final LoopExecutor executor;
+    private boolean isRunning;
+
+    LeaderFlusher(RaftSettings settings, RaftLog log, LogAdapter logAdapter, RaftNodeImpl node, LoopExecutor executor) {
+        this.settings = settings;
+        this.log = log;
+        this.logAdapter = logAdapter;
+        this.node = node;
+        this.executor = executor;
+    }
+
+    void flushNewEntries() throws IOException {
+        LeaderState leaderState = node.state().leaderState();
+        long index = log.getLastIndex();
+        if (leaderState == null || leaderState.flushedLogIndex() == index) {
+            return;
+        }
+        if (isRunning) {
+            if (log.getUnflushedBytes() > 2L * settings.maxBatchBytes()) {
+                // Bounds the heap. If the disk hangs, so do the heartbeats, and the followers elect another leader.
+                logAdapter.flush();
+            }
+            return;
+        }
+        isRunning = true;
+        if (log.getUnflushedBytes() <= MAX_INLINE_SIZE_BYTES
+                && logAdapter.getMaxSyncTimeMs() <= MAX_INLINE_SYNC_TIME_MS) {
+            // In a later task, so that the answers to the previous entry do not wait for this fsync.
+            executor.executeLater(() -> {
+                logAdapter.flush();
+                finishFlush(leaderState, index);
+            });
+        } else {
+            logAdapter.flushInBackground().thenRun(() -> executor.runTask(() -> finishFlush(leaderState, index)));
+        }
+    }
+
+    private void finishFlush(LeaderState leaderState, long index) throws IOException {
+        isRunning = false;
+        log.finishFlush();
+        if (leaderState.equals(node.state().leaderState())) {
+            leaderState.flushedLogIndex(index);
+            node.tryAdvanceCommitIndex();
+        }
+    }
+}
