@@ -152,7 +152,8 @@ final class ActiveSegment {
             file = files.createFile(LogFiles.getLogName(startPosition));
         }
         int fileOffset = sizeBytes - buffer.position();
-        file.write(fileOffset, buffer.flip());
+        // A failed write must leave the buffer as it was, because a reader may survive the exception.
+        file.write(fileOffset, buffer.slice(0, buffer.position()));
         buffer.clear();
     }
 }
