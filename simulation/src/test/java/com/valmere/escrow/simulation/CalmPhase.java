@@ -2,12 +2,20 @@ package com.valmere.escrow.simulation;
 
 import static com.valmere.escrow.simulation.model.Promise.P5;
 
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /** Waits, within P5's limit, until a chain without faults says that it has recovered. */
-record CalmPhase(Simulator simulator, SimulatedCluster cluster, ApiClient client, ConvergenceCheck convergence) {
+record CalmPhase(
+        Simulator simulator,
+        SimulatedCluster cluster,
+        ApiClient client,
+        ConvergenceCheck convergence,
+        ChainModel model) {
     private static final long RECOVERY_LIMIT_MS = 60_000;
     private static final long POLL_INTERVAL_MS = 3_000;
     private static final int MAX_LISTED_REQUEST_COUNT = 3;
@@ -30,6 +38,25 @@ record CalmPhase(Simulator simulator, SimulatedCluster cluster, ApiClient client
         client.getOpenRequests().stream()
                 .limit(MAX_LISTED_REQUEST_COUNT)
                 .forEach(request -> work.add(request + " has no answer"));
-        return work.isEmpty() ? convergence.listUnfinishedWork() : work;
+        if (work.isEmpty()) {
+            work.addAll(convergence.listUnfinishedWork());
+        }
+        return work.isEmpty() ? listStaleAllowances() : work;
+    }
+
+    private List<String> listStaleAllowances() {
+        List<String> staleAnswers = new ArrayList<>();
+        RunPlan plan = convergence.plan();
+        for (int store = plan.getFirstLastingStore(); store <= plan.storeCount(); store++) {
+            for (String account : plan.accounts()) {
+                JsonNode answer = client.awaitAnswer(
+                                Request.ofGet(ApiClient.getStoreNodes(store), "/v1/accounts/" + account))
+                        .body();
+                if (!model.isSettledAccountSlice(account, answer.path("slice").asLong(0))) {
+                    staleAnswers.add("store " + store + " has " + answer);
+                }
+            }
+        }
+        return staleAnswers;
     }
 }

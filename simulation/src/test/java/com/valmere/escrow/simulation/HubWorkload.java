@@ -192,7 +192,7 @@ final class HubWorkload {
 
     private void changeSettings() {
         long cap = List.of(0L, 20L, 60L, 500L).get(random.nextInt(4));
-        model.recordAllowanceCap(cap);
+
         Map<String, Object> settings = new LinkedHashMap<>();
         settings.put("roaming_allowance_cap", cap);
         settings.put(

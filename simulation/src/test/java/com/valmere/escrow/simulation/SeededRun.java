@@ -131,7 +131,7 @@ public final class SeededRun {
         trace("all faults end");
         faults.endAllFaults();
         supplier.setFaulty(false);
-        new CalmPhase(simulator, cluster, client, convergence).awaitRecovery();
+        new CalmPhase(simulator, cluster, client, convergence, model).awaitRecovery();
         convergence.checkChain();
         operator.checkArchiveReads();
         model.checkCompleteHistory();

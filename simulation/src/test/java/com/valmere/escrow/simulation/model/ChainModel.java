@@ -34,11 +34,8 @@ public final class ChainModel {
         return history;
     }
 
-    public void recordAllowanceCap(long cap) {
-        maxAllowanceCap = Math.max(maxAllowanceCap, cap);
-    }
-
     public void recordLedgerStep(int shard, LedgerStep step, int indexInBatch) {
+        maxAllowanceCap = Math.max(maxAllowanceCap, step.keys().isEmpty() ? 0 : step.allowanceCap());
         shards.get(shard - 1).checkStep(step, indexInBatch);
     }
 
@@ -76,6 +73,20 @@ public final class ChainModel {
                     steps.get(firstStep).ledgerIndex(),
                     item);
         };
+    }
+
+    /** Returns whether a calm store may show {@code slice}: the roaming allowance, or a larger exclusive slice. */
+    public boolean isSettledAccountSlice(String account, long slice) {
+        for (LedgerStep step : getLastSteps()) {
+            KeyState state = step.keys().get(Key.ofAccount(account));
+            if (state != null && !state.isParked() && state.balance() > 0) {
+                long unit = Math.max(1, Long.highestOneBit(state.balance()) / 4);
+                long allowance =
+                        state.balance() >= step.allowanceCap() ? step.allowanceCap() : state.balance() / unit * unit;
+                return slice == allowance || (allowance < slice && slice <= state.held());
+            }
+        }
+        return slice == 0;
     }
 
     /** Returns the position of {@code store} that {@code shard} has merged. */

@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.SliceView;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.Keys;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,11 @@ import java.util.Map;
 
 /** What an operator could read from one shard just after one command. */
 public record LedgerStep(
-        long ledgerIndex, List<SessionView> sessions, Map<Key, KeyState> keys, List<Compensation> compensations) {
+        long ledgerIndex,
+        List<SessionView> sessions,
+        Map<Key, KeyState> keys,
+        List<Compensation> compensations,
+        long allowanceCap) {
     /**
      * @param hubCredits what was imported and adjusted
      * @param slices by store, from store 1; empty for an account
@@ -58,7 +63,11 @@ public record LedgerStep(
                 query(ledger, LedgerQuery.newBuilder().setListSessions(all)).getSessionsList(),
                 keys,
                 query(ledger, LedgerQuery.newBuilder().setListCompensations(all))
-                        .getCompensationsList());
+                        .getCompensationsList(),
+                query(ledger, LedgerQuery.newBuilder().setGetSummary(Tick.getDefaultInstance()))
+                        .getSummary()
+                        .getSettings()
+                        .getRoamingAllowanceCap());
     }
 
     static Key getKey(Compensation compensation) {
