@@ -30,6 +30,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>history-checker</module>
   </modules>
 
   <properties>

@@ -1,0 +1,75 @@
+package com.valmere.escrow.historychecker.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** P1: each hub holds exactly the accepted operations, once each, with their fields and in position order. */
+record ArchiveChecks(History history, Report report) {
+    void checkAll() {
+        history.listEvents(Kind.FINAL_HUB_STATE).forEach(this::checkArchive);
+        history.listEvents(Kind.HUB_OPERATION_READ).stream()
+                .filter(read -> !read.needsRetry())
+                .forEach(this::checkRead);
+    }
+
+    private void checkArchive(Event state) {
+        List<JsonNode> rows = Json.getList(state.response(), "operations");
+        Map<Identity, List<JsonNode>> rowsByIdentity = rows.stream().collect(groupingBy(Identity::parse));
+        for (Operation operation : history.listOperations()) {
+            List<JsonNode> found = rowsByIdentity.getOrDefault(operation.identity(), List.of());
+            report.checkFact(
+                    operation.isAccepted() ? Rule.LEDGER_HAS_OPERATION_ONCE : Rule.REFUSAL_IS_FINAL,
+                    operation.isAccepted()
+                            ? found.size() == 1 && matchesRow(operation, found.getFirst())
+                            : found.isEmpty(),
+                    () -> state.subject() + " has " + found + " for " + operation);
+        }
+        Map<Integer, Long> lastPositions = new HashMap<>();
+        for (JsonNode row : rows) {
+            Identity identity = Identity.parse(row);
+            long position = Json.getLong(row, "position");
+            Long previousPosition = lastPositions.put(identity.store(), position);
+            report.checkFact(
+                    Rule.LEDGER_HAS_ONLY_ACCEPTED_OPERATIONS,
+                    history.findOperation(identity)
+                                    .filter(Operation::isAccepted)
+                                    .isPresent()
+                            && (previousPosition == null || previousPosition < position),
+                    () -> state.subject() + " has an unaccepted or misordered row " + row);
+        }
+    }
+
+    private void checkRead(Event read) {
+        Optional<Operation> accepted =
+                history.findOperation(Identity.parse(read.request())).filter(Operation::isAccepted);
+        long completeThrough = Json.getLong(read.response(), "complete_through");
+        boolean isCorrect = read.isSuccess()
+                ? accepted.filter(operation -> matchesRow(operation, read.response()))
+                        .isPresent()
+                : accepted.filter(operation -> operation.getPosition() <= completeThrough)
+                        .isEmpty();
+        report.checkFact(Rule.HUB_READ_IS_CURRENT, isCorrect, () -> read + " contradicts " + accepted);
+    }
+
+    private static boolean matchesRow(Operation operation, JsonNode row) {
+        return containsFields(row, operation.getBody())
+                && containsFields(row, operation.outcome().response());
+    }
+
+    /** A gift-card code must be masked, and every other field equal. */
+    private static boolean containsFields(JsonNode actual, JsonNode expected) {
+        return expected.properties().stream().allMatch(field -> switch (field.getKey()) {
+            case "code" -> Json.getText(actual, "code").startsWith("*");
+            case "gift_card" -> containsFields(actual.path("gift_card"), field.getValue());
+            default -> field.getValue().equals(actual.get(field.getKey()));
+        });
+    }
+}

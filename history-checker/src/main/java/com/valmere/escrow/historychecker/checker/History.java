@@ -1,0 +1,121 @@
+package com.valmere.escrow.historychecker.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** The events of a run, indexed for the checks. Immutable. */
+final class History {
+    private final Map<Kind, List<Event>> eventsByKind;
+    private final Map<Identity, List<Event>> attemptsByIdentity;
+    private final Map<Identity, Operation> operations = new LinkedHashMap<>();
+    private final Map<Integer, NavigableMap<Long, Long>> mergeTimesUs = new HashMap<>();
+
+    History(List<Event> events) {
+        eventsByKind =
+                events.stream().sorted(Comparator.comparingLong(Event::endUs)).collect(groupingBy(Event::kind));
+        attemptsByIdentity = listEvents(Kind.WRITE).stream()
+                .collect(groupingBy(
+                        write -> Identity.parse(write.store(), write.request()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        attemptsByIdentity.forEach((identity, attempts) -> attempts.stream()
+                .filter(Event::hasOutcome)
+                .findFirst()
+                .ifPresent(outcome -> operations.put(
+                        identity, new Operation(identity, attempts, outcome, findSentUs(attempts, outcome)))));
+        for (Event read : listSuccesses(Kind.HUB_PROGRESS_READ)) {
+            for (JsonNode progress : Json.getList(read.response(), "stores")) {
+                var times = mergeTimesUs.computeIfAbsent((int) Json.getLong(progress, "store"), _ -> new TreeMap<>());
+                long position = Json.getLong(progress, "merged_position");
+                if (times.ceilingKey(position) == null) {
+                    times.put(position, read.endUs());
+                }
+            }
+        }
+    }
+
+    /** Returns when the body of the outcome was first sent. */
+    static long findSentUs(List<Event> attempts, Event outcome) {
+        return attempts.stream()
+                .filter(attempt -> attempt.request().equals(outcome.request()))
+                .mapToLong(Event::startUs)
+                .min()
+                .orElseThrow();
+    }
+
+    JsonNode getSetup() {
+        return listEvents(Kind.SETUP).getFirst().response();
+    }
+
+    /** Returns the events in the order of their ends. */
+    List<Event> listEvents(Kind kind) {
+        return eventsByKind.getOrDefault(kind, List.of());
+    }
+
+    List<Event> listSuccesses(Kind kind) {
+        return listEvents(kind).stream().filter(Event::isSuccess).toList();
+    }
+
+    Map<Identity, List<Event>> getAttemptsByIdentity() {
+        return attemptsByIdentity;
+    }
+
+    /** Returns the attempts of each adjustment. */
+    Collection<List<Event>> listAdjustments() {
+        return listEvents(Kind.ADJUSTMENT).stream()
+                .collect(groupingBy(Event::request))
+                .values();
+    }
+
+    Collection<Operation> listOperations() {
+        return operations.values();
+    }
+
+    List<Operation> listAccepted() {
+        return operations.values().stream().filter(Operation::isAccepted).toList();
+    }
+
+    List<Operation> listAccepted(String collection) {
+        return listAccepted().stream()
+                .filter(operation -> operation.isIn(collection))
+                .toList();
+    }
+
+    Optional<Operation> findOperation(Identity identity) {
+        return Optional.ofNullable(operations.get(identity));
+    }
+
+    Optional<Operation> findAcceptedSale(Identity identity) {
+        return findOperation(identity).filter(operation -> operation.isAccepted() && operation.isIn("sales"));
+    }
+
+    /** Returns the cut during which the operation was first sent. */
+    Optional<Event> findCut(Operation operation) {
+        return listEvents(Kind.CUT).stream()
+                .filter(cut -> cut.store() == operation.identity().store() && cut.contains(operation.sentUs()))
+                .findFirst();
+    }
+
+    /** Returns when a hub first showed the position as merged, or Long.MAX_VALUE. */
+    long getMergedUs(int store, long position) {
+        Map.Entry<Long, Long> entry = mergeTimesUs
+                .getOrDefault(store, Collections.emptyNavigableMap())
+                .ceilingEntry(position);
+        return entry == null ? Long.MAX_VALUE : entry.getValue();
+    }
+}

@@ -1,0 +1,15 @@
+package com.valmere.escrow.historychecker.checker;
+
+import com.valmere.escrow.historychecker.history.Json;
+import tools.jackson.databind.JsonNode;
+
+/** What identifies an operation in the chain. */
+record Identity(int store, String till, long sequence) {
+    static Identity parse(JsonNode object) {
+        return parse((int) Json.getLong(object, "store"), object);
+    }
+
+    static Identity parse(int store, JsonNode object) {
+        return new Identity(store, Json.getText(object, "till"), Json.getLong(object, "sequence"));
+    }
+}

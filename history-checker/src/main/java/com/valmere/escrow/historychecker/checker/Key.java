@@ -1,0 +1,23 @@
+package com.valmere.escrow.historychecker.checker;
+
+import com.valmere.escrow.historychecker.history.Json;
+import tools.jackson.databind.JsonNode;
+
+/** An item's stock, an account's points or a gift card's balance. */
+record Key(Type type, String name) {
+    enum Type {
+        ITEM,
+        ACCOUNT,
+        GIFT_CARD
+    }
+
+    /** Returns the key that the object's sku, account or code names. */
+    static Key parse(JsonNode object) {
+        if (object.hasNonNull("sku")) {
+            return new Key(Type.ITEM, Json.getText(object, "sku"));
+        }
+        return object.hasNonNull("account")
+                ? new Key(Type.ACCOUNT, Json.getText(object, "account"))
+                : new Key(Type.GIFT_CARD, Json.getText(object, "code"));
+    }
+}

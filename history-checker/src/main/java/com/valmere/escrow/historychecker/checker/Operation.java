@@ -1,0 +1,56 @@
+package com.valmere.escrow.historychecker.checker;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An identity whose outcome is known.
+ *
+ * @param attempts every request with this identity, whatever its body
+ * @param outcome the first receipt or refusal that a till received
+ * @param sentUs when the body of the outcome was first sent: the earliest time at which it can have had an effect
+ */
+record Operation(Identity identity, List<Event> attempts, Event outcome, long sentUs) {
+    boolean isAccepted() {
+        return outcome.isSuccess();
+    }
+
+    /** Whether the operation was posted to this collection, such as "sales". */
+    boolean isIn(String collection) {
+        return outcome.subject().equals("/v1/" + collection);
+    }
+
+    JsonNode getBody() {
+        return outcome.request();
+    }
+
+    long getPosition() {
+        return Json.getLong(outcome.response(), "position");
+    }
+
+    String getMode() {
+        return Json.getText(outcome.response(), "mode");
+    }
+
+    /** Returns the code of a refusal, or of an issued gift card. */
+    String getCode() {
+        return Json.getText(outcome.response(), "code");
+    }
+
+    long getAnsweredUs() {
+        return outcome.endUs();
+    }
+
+    /** Returns the identity that a void or a return names. */
+    Identity getOriginal() {
+        JsonNode original = getBody().path("original");
+        return original.has("store") ? Identity.parse(original) : Identity.parse(identity.store(), original);
+    }
+
+    @Override
+    public String toString() {
+        return outcome.toString();
+    }
+}

@@ -1,0 +1,161 @@
+package com.valmere.escrow.historychecker.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** An identity has one outcome, which every later request and read at its store returns. */
+record OutcomeChecks(History history, Report report) {
+    void checkAll() {
+        history.getAttemptsByIdentity()
+                .forEach((identity, attempts) -> report.checkFact(
+                        Rule.HISTORY_IS_COMPLETE,
+                        history.findOperation(identity).isPresent(),
+                        () -> "no outcome: " + attempts.getLast()));
+        history.listOperations().forEach(this::checkAttempts);
+        history.listAdjustments().forEach(this::checkAdjustment);
+        history.listAccepted().stream()
+                .collect(groupingBy(operation -> operation.identity().store()))
+                .values()
+                .forEach(this::checkPositions);
+        history.listEvents(Kind.OUTCOME_READ).stream()
+                .filter(read -> !read.needsRetry())
+                .forEach(this::checkOutcomeRead);
+        checkTillReads();
+        history.listEvents(Kind.NO_QUORUM).forEach(this::checkNoQuorum);
+        checkStatuses(Kind.WRITE, 201, 202, 409, 422);
+        checkStatuses(Kind.ADJUSTMENT, 201, 409);
+        Stream.of(Kind.OUTCOME_READ, Kind.HUB_OPERATION_READ).forEach(kind -> checkStatuses(kind, 200, 404));
+        Stream.of(Kind.TILL_READ, Kind.SLICE_READ, Kind.HUB_BALANCE_READ, Kind.HUB_PROGRESS_READ)
+                .forEach(kind -> checkStatuses(kind, 200));
+    }
+
+    private void checkStatuses(Kind kind, Integer... expectedStatuses) {
+        for (Event event : history.listEvents(kind)) {
+            report.checkFact(
+                    Rule.STATUS_IS_DOCUMENTED,
+                    event.needsRetry() || List.of(expectedStatuses).contains(event.status()),
+                    event::toString);
+        }
+    }
+
+    private void checkAttempts(Operation operation) {
+        Event outcome = operation.outcome();
+        for (Event attempt : operation.attempts()) {
+            if (attempt.needsRetry() || attempt.equals(outcome)) {
+                continue;
+            }
+            if (!attempt.request().equals(outcome.request())) {
+                report.checkFact(
+                        Rule.CONFLICT_IS_DETECTED,
+                        attempt.status() == 422 && operation.sentUs() < attempt.endUs(),
+                        () -> attempt + " conflicts with " + outcome);
+            } else {
+                report.checkFact(
+                        operation.isAccepted() ? Rule.REPLAY_EQUALS_FIRST_OUTCOME : Rule.REFUSAL_IS_FINAL,
+                        attempt.status() == outcome.status()
+                                && attempt.response().equals(outcome.response())
+                                && (attempt.replayed() || attempt.startUs() < outcome.endUs()),
+                        () -> attempt + " repeats " + outcome);
+            }
+        }
+        if (!operation.isAccepted()) {
+            report.checkFact(Rule.REFUSAL_HAS_CAUSE, isRefusalPlausible(operation), operation::toString);
+        }
+    }
+
+    /** {@link ReversalChecks} and {@link UniquenessChecks} check the causes that depend on other operations. */
+    private static boolean isRefusalPlausible(Operation refusal) {
+        var response = refusal.outcome().response();
+        return switch (refusal.getCode()) {
+            case "insufficient_stock" ->
+                (refusal.isIn("sales") || refusal.isIn("write-offs"))
+                        && !Json.getList(response, "short_lines").isEmpty()
+                        && Json.getList(response, "short_lines").stream()
+                                .allMatch(line -> Json.getLong(line, "available") < Json.getLong(line, "requested"));
+            case "insufficient_points" -> refusal.getBody().has("redeem_points");
+            case "insufficient_funds" -> refusal.getBody().has("gift_card");
+            case "blocked_while_partitioned" -> UniquenessChecks.isBlockedWhileCutOff(refusal);
+            case "already_exists" -> refusal.isIn("accounts");
+            case "voided" -> refusal.isIn("sales");
+            case "already_voided", "exceeds_original" -> refusal.getBody().has("original");
+            default -> false;
+        };
+    }
+
+    private void checkAdjustment(List<Event> attempts) {
+        List<Event> outcomes = attempts.stream().filter(Event::hasOutcome).toList();
+        report.checkFact(Rule.HISTORY_IS_COMPLETE, !outcomes.isEmpty(), () -> "no outcome: " + attempts.getLast());
+        outcomes.stream()
+                .skip(1)
+                .forEach(outcome -> report.checkFact(
+                        Rule.REPLAY_EQUALS_FIRST_OUTCOME,
+                        outcome.status() == outcomes.getFirst().status(),
+                        outcomes::toString));
+    }
+
+    private void checkPositions(List<Operation> operationsOfStore) {
+        Timeline answered = Timeline.createMaximum(operationsOfStore, Operation::getAnsweredUs, Operation::getPosition);
+        Set<Long> positions = new HashSet<>();
+        for (Operation operation : operationsOfStore) {
+            long earlierPosition = answered.getValueBefore(operation.sentUs());
+            report.checkFact(
+                    Rule.POSITIONS_FOLLOW_REAL_TIME,
+                    positions.add(operation.getPosition()) && operation.getPosition() > earlierPosition,
+                    () -> operation + " repeats a position, or precedes the acknowledged position " + earlierPosition);
+        }
+    }
+
+    private void checkOutcomeRead(Event read) {
+        Optional<Operation> operation = history.findOperation(Identity.parse(read.request()));
+        boolean isCurrent = read.isSuccess()
+                ? operation
+                        .filter(known -> known.outcome().response().equals(read.response()))
+                        .isPresent()
+                : operation
+                        .filter(known -> known.getAnsweredUs() < read.startUs())
+                        .isEmpty();
+        report.checkFact(Rule.STORE_READ_IS_CURRENT, isCurrent, () -> read + " contradicts " + operation);
+    }
+
+    private void checkTillReads() {
+        Map<List<?>, List<Event>> readsByTill = history.listSuccesses(Kind.TILL_READ).stream()
+                .collect(groupingBy(read -> getTill(Identity.parse(read.request()))));
+        history.listOperations().stream()
+                .collect(groupingBy(operation -> getTill(operation.identity())))
+                .forEach((till, operations) -> {
+                    Timeline answered = Timeline.createMaximum(
+                            operations,
+                            Operation::getAnsweredUs,
+                            operation -> operation.identity().sequence());
+                    for (Event read : readsByTill.getOrDefault(till, List.of())) {
+                        long expected = answered.getValueBefore(read.startUs());
+                        report.checkFact(
+                                Rule.STORE_READ_IS_CURRENT,
+                                Json.getLong(read.response(), "last_sequence") >= expected,
+                                () -> read + " lacks the answered sequence " + expected);
+                    }
+                });
+    }
+
+    private static List<?> getTill(Identity identity) {
+        return List.of(identity.store(), identity.till());
+    }
+
+    /** The list of stores needs every shard, so it is the read that a shard without a quorum must fail. */
+    private void checkNoQuorum(Event interval) {
+        Stream.of(Kind.WRITE, Kind.OUTCOME_READ, Kind.TILL_READ, Kind.SLICE_READ, Kind.HUB_PROGRESS_READ)
+                .flatMap(kind -> history.listEvents(kind).stream())
+                .filter(event -> event.store() == interval.store() && interval.contains(event))
+                .forEach(event -> report.checkFact(
+                        Rule.NO_ANSWER_WITHOUT_QUORUM, event.needsRetry(), () -> event + " during " + interval));
+    }
+}

@@ -1,0 +1,77 @@
+package com.valmere.escrow.historychecker.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+import static java.util.stream.Collectors.toSet;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A store undoes a sale at most once, and the hubs list the excess that several stores accept. */
+record ReversalChecks(History history, Report report) {
+    void checkAll() {
+        Map<Identity, List<Operation>> reversalsByOriginal = history.listAccepted().stream()
+                .filter(operation -> operation.getBody().has("original"))
+                .collect(groupingBy(Operation::getOriginal));
+        reversalsByOriginal.forEach((original, reversals) ->
+                history.findAcceptedSale(original).ifPresent(sale -> checkLocalReversals(sale, reversals)));
+        for (Operation refusal : history.listOperations()) {
+            if (refusal.getCode().equals("voided") || refusal.getCode().equals("already_voided")) {
+                Identity sale = refusal.isIn("sales") ? refusal.identity() : refusal.getOriginal();
+                report.checkFact(
+                        Rule.REFUSAL_HAS_CAUSE,
+                        reversalsByOriginal.getOrDefault(sale, List.of()).stream()
+                                .anyMatch(reversal ->
+                                        reversal.isIn("voids") && reversal.sentUs() < refusal.getAnsweredUs()),
+                        () -> "no void precedes " + refusal);
+            }
+        }
+        history.listEvents(Kind.FINAL_HUB_STATE).forEach(state -> checkDiscrepancies(state, reversalsByOriginal));
+    }
+
+    /** A return that precedes its sale is exempt, because the store did not hold the original. */
+    private void checkLocalReversals(Operation sale, List<Operation> reversals) {
+        List<Operation> checked = reversals.stream()
+                .filter(reversal ->
+                        reversal.identity().store() == sale.identity().store())
+                .filter(reversal -> reversal.isIn("voids") || reversal.getPosition() > sale.getPosition())
+                .toList();
+        report.checkFact(
+                Rule.SALE_IS_REVERSED_ONCE,
+                !exceedsSale(sale, checked)
+                        && checked.stream().allMatch(reversal -> reversal.getPosition() > sale.getPosition()),
+                () -> sale + " has the reversals " + checked);
+    }
+
+    private void checkDiscrepancies(Event state, Map<Identity, List<Operation>> reversalsByOriginal) {
+        Set<Identity> listed = Json.getList(state.response(), "discrepancies").stream()
+                .filter(discrepancy -> discrepancy.has("original"))
+                .map(discrepancy -> Identity.parse(discrepancy.path("original")))
+                .collect(toSet());
+        reversalsByOriginal.forEach((original, reversals) -> history.findAcceptedSale(original)
+                .ifPresent(sale -> report.checkFact(
+                        Rule.EXCESS_RETURN_IS_LISTED,
+                        listed.contains(original) == exceedsSale(sale, reversals),
+                        () -> "%s: listed=%b for %s with %s"
+                                .formatted(state.subject(), listed.contains(original), sale, reversals))));
+    }
+
+    private static boolean exceedsSale(Operation sale, List<Operation> reversals) {
+        List<Operation> reversed = reversals.stream()
+                .map(reversal -> reversal.isIn("voids") ? sale : reversal)
+                .toList();
+        Map<Key, Long> sold = sumLines(List.of(sale));
+        return sumLines(reversed).entrySet().stream()
+                .anyMatch(entry -> entry.getValue() > sold.getOrDefault(entry.getKey(), 0L));
+    }
+
+    private static Map<Key, Long> sumLines(List<Operation> operations) {
+        return operations.stream()
+                .flatMap(operation -> Json.getList(operation.getBody(), "lines").stream())
+                .collect(groupingBy(Key::parse, summingLong(line -> Json.getLong(line, "quantity"))));
+    }
+}

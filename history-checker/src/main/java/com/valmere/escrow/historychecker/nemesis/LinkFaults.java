@@ -1,0 +1,89 @@
+package com.valmere.escrow.historychecker.nemesis;
+
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.HistoryFile;
+import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.recorder.Tasks;
+import java.util.List;
+import java.util.Random;
+
+/** Injects one fault into the wide-area links, and returns when they are healed. */
+final class LinkFaults {
+    enum Fault {
+        CUT_STORE,
+        /** Longer than the session timeout plus the reclaim delay. */
+        CUT_STORE_UNTIL_RECLAIM,
+        CUT_STORE_ONE_WAY,
+        FLAP_STORE,
+        /** Cuts again right after the heal of a long cut. */
+        CUT_DURING_MERGE,
+        CUT_HUB,
+        CUT_HUB_FROM_HUB,
+        CUT_REGION,
+        CUT_ALL;
+
+        boolean cutsHubLinks() {
+            return this == CUT_HUB || this == CUT_HUB_FROM_HUB || this == CUT_REGION || this == CUT_ALL;
+        }
+    }
+
+    private static final int RECLAIM_CUT_MS = 21_000;
+
+    private final LocalChain chain;
+    private final HistoryFile history;
+    private final List<Integer> stores;
+    private final Random random;
+
+    LinkFaults(LocalChain chain, HistoryFile history, List<Integer> stores, long seed) {
+        this.chain = chain;
+        this.history = history;
+        this.stores = stores;
+        random = new Random(seed);
+    }
+
+    /** Returns a description of the target. */
+    String injectFault(Fault fault) {
+        List<Integer> targets = random.ints(Math.max(1, stores.size() - 1), 0, stores.size())
+                .distinct()
+                .mapToObj(stores::get)
+                .toList();
+        String storeOption = "--stores "
+                + String.join(",", targets.stream().map(String::valueOf).toList());
+        int hub = 1 + random.nextInt(3);
+        int durationMs = random.nextInt(4000, RECLAIM_CUT_MS);
+        String direction = " --direction " + (random.nextBoolean() ? "inbound" : "outbound");
+        return switch (fault) {
+            case CUT_STORE -> cutLinks(storeOption, "", targets, random.nextInt(4000, 10_000));
+            case CUT_STORE_UNTIL_RECLAIM -> cutLinks(storeOption, "", targets, RECLAIM_CUT_MS);
+            case CUT_STORE_ONE_WAY -> cutLinks(storeOption, direction, List.of(), durationMs);
+            case FLAP_STORE -> flapLinks(storeOption, targets, 5, 2000);
+            case CUT_DURING_MERGE -> {
+                cutLinks(storeOption, "", targets, RECLAIM_CUT_MS);
+                yield flapLinks(storeOption, targets, 2, 1);
+            }
+            case CUT_HUB -> cutLinks("--hub " + hub, "", List.of(), durationMs);
+            case CUT_HUB_FROM_HUB ->
+                cutLinks("--hub " + hub, " --from-hub " + (hub % 3 + 1) + direction, List.of(), durationMs);
+            case CUT_REGION -> cutLinks("--region " + hub, "", List.of(), RECLAIM_CUT_MS);
+            case CUT_ALL -> cutLinks("--all", "", stores, durationMs);
+        };
+    }
+
+    private String flapLinks(String target, List<Integer> isolatedStores, int cutCount, int maxHealedMs) {
+        for (int index = 0; index < cutCount; index++) {
+            Tasks.sleepMs(random.nextInt(maxHealedMs));
+            cutLinks(target, "", isolatedStores, random.nextInt(5000));
+        }
+        return target;
+    }
+
+    private String cutLinks(String target, String options, List<Integer> isolatedStores, int durationMs) {
+        chain.runClusterCommand("cut " + target + options);
+        long startUs = history.getTimeUs();
+        Tasks.sleepMs(durationMs);
+        isolatedStores.forEach(
+                store -> history.appendInterval(Kind.CUT, startUs, store, target, 0, Json.createObject()));
+        chain.runClusterCommand("heal " + target);
+        return target + options;
+    }
+}

@@ -1,0 +1,155 @@
+package com.valmere.escrow.historychecker.nemesis;
+
+import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.recorder.Deployment;
+import com.valmere.escrow.historychecker.recorder.Deployment.Node;
+import com.valmere.escrow.historychecker.recorder.Tasks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import tools.jackson.databind.JsonNode;
+
+/** A chain on loopback that this process creates, and controls through the launcher and signals. Thread-safe. */
+public final class LocalChain implements AutoCloseable {
+    /** The exit code and the output of a command. */
+    public record CommandResult(int exitCode, String output) {}
+
+    private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Path launcher;
+    private final Path directory;
+    private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+    private final Map<String, Path> dataDirectories = new ConcurrentHashMap<>();
+
+    public LocalChain(Path launcher, Path directory) {
+        if (Files.exists(directory)) {
+            throw new IllegalArgumentException("the chain directory " + directory + " exists already");
+        }
+        this.launcher = launcher;
+        this.directory = directory;
+    }
+
+    public Deployment startChain(int storeCount, int shardCount, int basePort, int supplierPort) {
+        runClusterCommand(
+                "up --store-proxies --wan-rtt-ms 10 --stores %d --shards %d --base-port %d --supplier-url http://127.0.0.1:%d/charges"
+                        .formatted(storeCount, shardCount, basePort, supplierPort));
+        JsonNode status = readStatus();
+        Deployment deployment = Deployment.parseStatus(status);
+        trackProcesses(status, deployment.nodes());
+        return deployment;
+    }
+
+    void startNodes(List<Node> nodes) {
+        runClusterCommand(
+                "start " + String.join(" ", nodes.stream().map(Node::id).toList()));
+        trackProcesses(readStatus(), nodes);
+    }
+
+    void killNodes(List<Node> nodes) {
+        nodes.forEach(node -> findProcess(node).ifPresent(ProcessHandle::destroyForcibly));
+        if (!Tasks.waitUntil(COMMAND_TIMEOUT, () -> nodes.stream().noneMatch(this::isRunning))) {
+            throw new IllegalStateException("SIGKILL did not end " + nodes);
+        }
+    }
+
+    void sendSignal(String signal, Node node) {
+        findProcess(node)
+                .ifPresent(process -> runProcess(List.of("sh", "-c", "kill -s " + signal + " " + process.pid())));
+    }
+
+    boolean isRunning(Node node) {
+        return findProcess(node).isPresent();
+    }
+
+    Path getDataDirectory(Node node) {
+        return Objects.requireNonNull(dataDirectories.get(node.id()));
+    }
+
+    Path getBackupDirectory(Node node) {
+        return directory.resolve("backups").resolve(node.id());
+    }
+
+    public CommandResult runAudit() {
+        return runEscrow("audit");
+    }
+
+    /** Runs {@code escrow cluster} with the space-separated arguments, and throws if it fails. */
+    String runClusterCommand(String arguments) {
+        CommandResult result = runEscrow("cluster " + arguments);
+        if (result.exitCode() != 0) {
+            throw new IllegalStateException("escrow cluster " + arguments + " failed: " + result);
+        }
+        return result.output();
+    }
+
+    /** A zombie process counts as alive, but has no command. */
+    private Optional<ProcessHandle> findProcess(Node node) {
+        return Optional.ofNullable(processes.get(node.id()))
+                .filter(process -> process.isAlive() && process.info().command().isPresent());
+    }
+
+    private JsonNode readStatus() {
+        String output = runClusterCommand("status --json");
+        return Json.MAPPER.readTree(output.substring(output.indexOf('{')));
+    }
+
+    private void trackProcesses(JsonNode status, List<Node> nodes) {
+        for (JsonNode entry : Json.getList(status, "nodes")) {
+            String id = Json.getText(entry, "id");
+            dataDirectories.put(id, Path.of(Json.getText(entry, "data_directory")));
+            if (entry.hasNonNull("pid")
+                    && nodes.stream().anyMatch(node -> node.id().equals(id))) {
+                ProcessHandle.of(Json.getLong(entry, "pid")).ifPresent(process -> processes.put(id, process));
+            }
+        }
+    }
+
+    private CommandResult runEscrow(String arguments) {
+        List<String> command = new ArrayList<>(List.of(launcher.toString()));
+        command.addAll(List.of(arguments.split(" ", -1)));
+        command.addAll(List.of("--dir", directory.toString()));
+        return runProcess(command);
+    }
+
+    private static CommandResult runProcess(List<String> command) {
+        try {
+            // A pipe would stay open for as long as a node that inherited it.
+            Path outputFile = Files.createTempFile("check-history", ".out");
+            try {
+                var builder =
+                        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile());
+                builder.environment().putIfAbsent("ESCROW_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+                Process process = builder.start();
+                if (!Tasks.waitUntil(COMMAND_TIMEOUT, () -> !process.isAlive())) {
+                    process.destroyForcibly();
+                    throw new IllegalStateException(command + " did not end within " + COMMAND_TIMEOUT);
+                }
+                return new CommandResult(process.exitValue(), Files.readString(outputFile));
+            } finally {
+                Files.delete(outputFile);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Stops every process, and keeps the data and the logs. */
+    @Override
+    public void close() {
+        processes.values().forEach(ProcessHandle::destroyForcibly);
+        runEscrow("cluster down");
+    }
+
+    /** Deletes the files of a stopped chain. */
+    public void deleteFiles() {
+        DiskFaults.deleteDirectory(directory);
+    }
+}

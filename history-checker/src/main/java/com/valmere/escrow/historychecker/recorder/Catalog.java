@@ -1,0 +1,97 @@
+package com.valmere.escrow.historychecker.recorder;
+
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The items and accounts of one run.
+ *
+ * @param runId digits that start every sku, account and till, so that runs can share a deployment
+ */
+record Catalog(String runId) {
+    enum ItemClass {
+        PLENTIFUL(4, 100_000_000),
+        /** Never voided, so that {@code sold} only grows. */
+        MONOTONIC(2, 100_000_000),
+        /** Scarce, with an oversell limit of 0. */
+        STRICT(3, 60),
+        /** Scarce, with a small oversell limit. */
+        LIMITED(2, 60),
+        /** Scarce, with the default oversell limit. */
+        SCARCE(4, 60),
+        /** Scarce, and the only class that gets negative adjustments. */
+        ADJUSTED(2, 60);
+
+        private final int itemCount;
+        private final long initialStock;
+
+        ItemClass(int itemCount, long initialStock) {
+            this.itemCount = itemCount;
+            this.initialStock = initialStock;
+        }
+    }
+
+    private static final int ACCOUNT_COUNT = 12;
+    private static final long SMALL_OVERSELL_LIMIT = 7;
+
+    List<String> listSkus(ItemClass... itemClasses) {
+        return Arrays.stream(itemClasses)
+                .flatMap(itemClass -> IntStream.range(0, itemClass.itemCount)
+                        .mapToObj(index -> runId + "-" + itemClass + "-" + index))
+                .toList();
+    }
+
+    List<String> listScarceSkus() {
+        return listSkus(ItemClass.STRICT, ItemClass.LIMITED, ItemClass.SCARCE, ItemClass.ADJUSTED);
+    }
+
+    List<String> listAccounts() {
+        return IntStream.range(0, ACCOUNT_COUNT)
+                .mapToObj(index -> runId + "1" + index)
+                .toList();
+    }
+
+    String getSignupAccount(long index) {
+        return runId + "2" + index;
+    }
+
+    /** Returns an account that is never created, so that its points are parked. */
+    String getUnknownAccount() {
+        return runId + "3";
+    }
+
+    /** Returns each item's import row, with the properties that the checker needs. */
+    List<ObjectNode> describeItems() {
+        List<ObjectNode> items = new ArrayList<>();
+        for (ItemClass itemClass : ItemClass.values()) {
+            for (String sku : listSkus(itemClass)) {
+                ObjectNode item = Json.createObject()
+                        .put("sku", sku)
+                        .put("name", sku)
+                        .put("unit", "each")
+                        .put("stock", itemClass.initialStock)
+                        .put("is_monotonic", itemClass == ItemClass.MONOTONIC);
+                if (itemClass == ItemClass.STRICT || itemClass == ItemClass.LIMITED) {
+                    item.put("oversell_limit", itemClass == ItemClass.STRICT ? 0 : SMALL_OVERSELL_LIMIT);
+                }
+                items.add(item);
+            }
+        }
+        return items;
+    }
+
+    /** Returns import rows with balances below, above and far above the roaming allowance cap. */
+    List<ObjectNode> describeAccounts(List<Integer> stores) {
+        long[] balances = {100, 700, 5_000, 10_000_000};
+        return IntStream.range(0, ACCOUNT_COUNT)
+                .mapToObj(index -> Json.createObject()
+                        .put("account", listAccounts().get(index))
+                        .put("points", balances[index % balances.length])
+                        .put("home_store", stores.get(index % stores.size())))
+                .toList();
+    }
+}

@@ -1,0 +1,217 @@
+package com.valmere.escrow.historychecker.recorder;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.HistoryFile;
+import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.recorder.Deployment.Node;
+import com.valmere.escrow.historychecker.recorder.Workload.Write;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Records one run: the setup, the load, the resolution of unknown outcomes and the final state. It judges nothing. */
+public final class Recorder {
+    private static final int FINAL_REPLAY_COUNT = 500;
+    private static final int RESOLVER_COUNT = 16;
+
+    private final Deployment deployment;
+    private final RecordingClient client;
+    private final HistoryFile history;
+    private final Catalog catalog;
+    private final Workload workload;
+    private final StateReader stateReader;
+    private final long seed;
+    private final Random random;
+
+    public Recorder(Deployment deployment, RecordingClient client, long seed) {
+        this.deployment = deployment;
+        this.client = client;
+        this.seed = seed;
+        history = client.getHistory();
+        random = new Random(seed);
+        catalog = new Catalog(Long.toString(Instant.now().getEpochSecond()));
+        workload = new Workload(deployment, client, catalog);
+        stateReader = new StateReader(workload);
+    }
+
+    public void recordSetup() {
+        Node hub = deployment.listHubs().getFirst();
+        ObjectNode setup = Json.createObject()
+                .put("version", HistoryFile.VERSION)
+                .put("seed", seed)
+                .put("run_id", catalog.runId())
+                .put(
+                        "started_at",
+                        Instant.now().minusMillis(history.getTimeUs() / 1000).toString());
+        setup.set("settings", stateReader.fetchBody(hub, "/v1/settings"));
+        setup.putArray("earlier_balances").addAll(stateReader.readRecordsOfRun(hub, "/v1/balances", "balances"));
+        List<ObjectNode> items = catalog.describeItems();
+        List<ObjectNode> accounts = catalog.describeAccounts(deployment.listStores());
+        setup.putArray("items").addAll(items);
+        setup.putArray("accounts").addAll(accounts);
+        importRows(
+                hub,
+                "products",
+                items.stream()
+                        .map(item -> item.deepCopy().retain("sku", "name", "unit", "stock"))
+                        .toList());
+        importRows(hub, "accounts", accounts);
+        for (ObjectNode item : items) {
+            if (item.has("oversell_limit")) {
+                stateReader.fetchBody(
+                        hub,
+                        "PUT",
+                        "/v1/items/" + Json.getText(item, "sku"),
+                        item.deepCopy().retain("oversell_limit"));
+            }
+        }
+        stateReader.fetchBody(hub, "/v1/propagation");
+        history.appendInterval(Kind.SETUP, 0, 0, "", 200, setup);
+    }
+
+    private void importRows(Node hub, String subject, List<ObjectNode> rows) {
+        ObjectNode body = Json.createObject();
+        body.putArray("rows").addAll(rows);
+        stateReader.fetchBody(hub, "POST", "/v1/imports/" + subject, body);
+    }
+
+    /** Runs the clients until {@code faults} returns. Each till pauses for {@code pauseMs} between operations. */
+    public void recordLoad(int tillsPerStore, long pauseMs, Runnable faults) {
+        var isRunning = new AtomicBoolean(true);
+        var operator = new Operator(workload, random.nextLong());
+        List<Runnable> tasks = new ArrayList<>();
+        for (int store : deployment.listStores()) {
+            for (int index = 0; index < tillsPerStore; index++) {
+                tasks.add(createLoop(
+                        isRunning, pauseMs, new Till(workload, store, index, random.nextLong())::sendOperation));
+            }
+            tasks.add(createLoop(isRunning, pauseMs + 30, () -> operator.readSlice(store)));
+            tasks.add(createLoop(isRunning, pauseMs + 80, operator::readOutcome));
+            tasks.add(createLoop(isRunning, 60 * pauseMs + 600, operator::sendAdjustment));
+        }
+        for (Node node : deployment.listNodes(0)) {
+            tasks.add(createLoop(isRunning, pauseMs + 50, () -> operator.readHub(node)));
+        }
+        tasks.add(() -> {
+            try {
+                faults.run();
+            } finally {
+                isRunning.set(false);
+            }
+        });
+        Tasks.runConcurrently(tasks);
+    }
+
+    private static Runnable createLoop(AtomicBoolean isRunning, long pauseMs, Runnable step) {
+        return () -> {
+            while (isRunning.get()) {
+                step.run();
+                Tasks.sleepMs(pauseMs);
+            }
+        };
+    }
+
+    /** Waits until every hub shows every store as connected, with all that it has acknowledged so far. */
+    public boolean waitForMerge() {
+        Map<Integer, Long> positions = workload.getAcknowledgedPositions();
+        return client.recordWait(
+                "every hub has merged and archived " + positions,
+                () -> deployment.listHubs().stream().allMatch(hub -> hasMerged(hub, positions)));
+    }
+
+    private boolean hasMerged(Node hub, Map<Integer, Long> positions) {
+        Event read = client.recordGet(Kind.HUB_PROGRESS_READ, hub, "/v1/stores", Json.createObject());
+        return read.isSuccess()
+                && Json.getList(read.response(), "stores").stream()
+                        .filter(progress -> deployment.listStores().contains((int) Json.getLong(progress, "store")))
+                        .allMatch(progress -> Json.getText(progress, "mode").equals("connected")
+                                && Math.min(
+                                                Json.getLong(progress, "merged_position"),
+                                                Json.getLong(progress, "archived_position"))
+                                        >= positions.getOrDefault((int) Json.getLong(progress, "store"), 0L));
+    }
+
+    /** Requires that every fault has ended. */
+    public void recordFinalState() {
+        waitForMerge();
+        resendWrites();
+        waitForMerge();
+        client.recordWait("claims, external actions and directives are settled", this::isSettled);
+        for (Node hub : deployment.listHubs()) {
+            history.appendInterval(
+                    Kind.FINAL_HUB_STATE, history.getTimeUs(), 0, hub.id(), 200, stateReader.readHubState(hub));
+        }
+        for (int store : deployment.listStores()) {
+            history.appendInterval(
+                    Kind.FINAL_STORE_STATE, history.getTimeUs(), store, "", 200, stateReader.readStoreState(store));
+        }
+    }
+
+    /** Resends every write whose outcome is unknown, and a sample of the others. */
+    private void resendWrites() {
+        List<Write> writes = workload.listWrites();
+        Queue<Write> queue = new ConcurrentLinkedQueue<>(writes.stream()
+                .filter(write -> !workload.isAnswered(write) || random.nextInt(writes.size()) < FINAL_REPLAY_COUNT)
+                .toList());
+        Runnable resolver = () -> {
+            Write write;
+            do {
+                write = queue.poll();
+            } while (write != null && resolveWrite(write));
+        };
+        Tasks.runConcurrently(Collections.nCopies(RESOLVER_COUNT, resolver));
+    }
+
+    private boolean resolveWrite(Write write) {
+        return !RecordingClient.retryRequest(() -> workload.sendWrite(write, random))
+                .needsRetry();
+    }
+
+    private boolean isSettled() {
+        Node hub = deployment.listHubs().getFirst();
+        return Json.getList(stateReader.fetchBody(hub, "/v1/stores"), "stores").stream()
+                        .allMatch(progress -> Json.getLong(progress, "open_claim_count") == 0)
+                && stateReader.readRecordsOfRun(hub, "/v1/external-actions?state=pending", "external_actions").stream()
+                        .noneMatch(action -> action.has("supplier"))
+                && deployment.listStores().stream()
+                        .allMatch(store -> stateReader.readSlices(store).equals(stateReader.readHeldSlices(store)));
+    }
+
+    /** For each scarce item, tries to sell one unit more than its stock at one store, and then exactly its stock. */
+    public void recordDrain() {
+        var sequence = new AtomicLong();
+        Tasks.runConcurrently(catalog.listScarceSkus().stream()
+                .<Runnable>map(
+                        sku -> () -> drainItem(sku, Tasks.pickElement(random, deployment.listStores()), sequence))
+                .toList());
+    }
+
+    private void drainItem(String sku, int store, AtomicLong sequence) {
+        JsonNode item = stateReader.fetchBody(deployment.listHubs().getFirst(), "/v1/items/" + sku);
+        long stock = Json.getLong(item, "on_hand");
+        sellUnits(sku, stock + 1, store, sequence);
+        if (stock > 0) {
+            // A refusal is legitimate when a recall takes longer than the borrow timeout.
+            Tasks.waitUntil(RecordingClient.RECOVERY_TIMEOUT, () -> sellUnits(sku, stock, store, sequence));
+        }
+    }
+
+    private boolean sellUnits(String sku, long quantity, int store, AtomicLong sequence) {
+        ObjectNode body =
+                Json.createObject().put("till", catalog.runId() + "-drain").put("sequence", sequence.incrementAndGet());
+        body.putArray("lines").addObject().put("sku", sku).put("quantity", quantity);
+        return RecordingClient.retryRequest(
+                        () -> client.recordPost(Kind.DRAIN, workload.pickNode(store, random), "/v1/sales", body))
+                .isSuccess();
+    }
+}

@@ -1,0 +1,101 @@
+package com.valmere.escrow.historychecker.recorder;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.recorder.Deployment.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Sends writes, and holds what the clients of one run share: the writes so far and their results. Thread-safe. */
+final class Workload {
+    /** A write to a store, or an adjustment if the store is 0. The body is never modified. */
+    record Write(int store, String path, ObjectNode body) {}
+
+    private static final int RECENT_COUNT = 12;
+
+    final Deployment deployment;
+    final RecordingClient client;
+    final Catalog catalog;
+
+    private final List<Write> writes = new ArrayList<>();
+    private final List<String> giftCardCodes = new ArrayList<>();
+    private final Set<Write> answeredWrites = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Long> acknowledgedPositions = new ConcurrentHashMap<>();
+
+    Workload(Deployment deployment, RecordingClient client, Catalog catalog) {
+        this.deployment = deployment;
+        this.client = client;
+        this.catalog = catalog;
+    }
+
+    synchronized Write createWrite(int store, String path, ObjectNode body) {
+        var write = new Write(store, path, body);
+        writes.add(write);
+        return write;
+    }
+
+    /** Sends the write once, to a random node. */
+    Event sendWrite(Write write, RandomGenerator random) {
+        Kind kind = write.store() == 0 ? Kind.ADJUSTMENT : Kind.WRITE;
+        Event event = client.recordPost(kind, pickNode(write.store(), random), write.path(), write.body());
+        if (!event.needsRetry()) {
+            answeredWrites.add(write);
+        }
+        if (kind == Kind.WRITE && event.isSuccess()) {
+            acknowledgedPositions.merge(write.store(), Json.getLong(event.response(), "position"), Math::max);
+            if (event.response().has("code")) {
+                addGiftCardCode(Json.getText(event.response(), "code"));
+            }
+        }
+        return event;
+    }
+
+    Node pickNode(int store, RandomGenerator random) {
+        return Tasks.pickElement(random, deployment.listNodes(store));
+    }
+
+    private synchronized void addGiftCardCode(String code) {
+        if (!giftCardCodes.contains(code)) {
+            giftCardCodes.add(code);
+        }
+    }
+
+    synchronized List<String> listGiftCardCodes() {
+        return List.copyOf(giftCardCodes);
+    }
+
+    /** Prefers recent cards, so that stores compete for them. */
+    synchronized Optional<String> pickGiftCardCode(RandomGenerator random) {
+        return pickRecentElement(giftCardCodes, random);
+    }
+
+    synchronized Optional<Write> pickStoreWrite(RandomGenerator random) {
+        return pickRecentElement(writes, random).filter(write -> write.store() > 0);
+    }
+
+    static <T> Optional<T> pickRecentElement(List<T> elements, RandomGenerator random) {
+        int candidateCount = random.nextInt(4) == 0 ? elements.size() : Math.min(elements.size(), RECENT_COUNT);
+        return elements.isEmpty()
+                ? Optional.empty()
+                : Optional.of(elements.get(elements.size() - 1 - random.nextInt(candidateCount)));
+    }
+
+    synchronized List<Write> listWrites() {
+        return List.copyOf(writes);
+    }
+
+    boolean isAnswered(Write write) {
+        return answeredWrites.contains(write);
+    }
+
+    Map<Integer, Long> getAcknowledgedPositions() {
+        return Map.copyOf(acknowledgedPositions);
+    }
+}
