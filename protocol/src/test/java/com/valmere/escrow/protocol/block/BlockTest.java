@@ -106,6 +106,23 @@ class BlockTest {
     }
 
     @Test
+    void keepsAPrunedRangeApartFromTheOperationsAroundIt() throws IOException {
+        List<RecordedOperation> operations = new RandomOperations(4).createOperations(30);
+        Block before = encodeBlock(0, operations.subList(0, 10));
+        Block pruned =
+                BlockEncoder.createPrunedBlock(STORE, 0, operations.get(19).position());
+        Block after = encodeBlock(pruned.getLastPosition(), operations.subList(20, 30));
+
+        List<Block> merged = BlockMerger.merge(List.of(before, pruned, after), 0, after.getLastPosition());
+
+        assertThat(merged).map(block -> block.getHeader().getIsPruned()).containsExactly(false, true, false);
+        assertThat(merged)
+                .map(Block::getAfterPosition)
+                .containsExactly(0L, before.getLastPosition(), pruned.getLastPosition());
+        assertThat(decodeBlocks(merged)).isEqualTo(decodeBlocks(List.of(before, after)));
+    }
+
+    @Test
     void detectsEveryFlippedBitAndEveryTruncation() {
         byte[] bytes = encodeBlock(0, new RandomOperations(3).createOperations(5))
                 .getBytes()

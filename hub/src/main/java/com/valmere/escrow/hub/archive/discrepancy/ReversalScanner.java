@@ -13,15 +13,18 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
-import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the voids and linked returns in this node's archive, and sends each to the {@link ExcessReturnFinder} of the
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 public final class ReversalScanner {
+    private static final Logger LOG = LoggerFactory.getLogger(ReversalScanner.class);
     private static final long ROUND_INTERVAL_MS = 2_000;
     private static final long SEND_TIMEOUT_MS = 5_000;
     /** Ends a round at the next block, which keeps a message below the network's limit. */
@@ -84,18 +88,26 @@ public final class ReversalScanner {
                 return new Round(reversals, progress, true);
             }
             if (storage.readHeader(extent).getReversalCount() > 0) {
-                BlockDecoder decoder = storage.openExtent(extent, startByStore.get(extent.store()));
-                for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
-                    Reversal reversal = createReversal(extent.store(), recorded);
-                    if (reversal != null) {
-                        reversals.add(reversal);
-                        sizeBytes += reversal.getSerializedSize();
-                    }
-                }
+                int firstIndex = reversals.size();
+                addReversals(extent, startByStore.get(extent.store()), reversals);
+                sizeBytes += reversals.subList(firstIndex, reversals.size()).stream()
+                        .mapToLong(Reversal::getSerializedSize)
+                        .sum();
             }
             progress.add(new Progress(extent.store(), extent.lastPosition()));
         }
         return new Round(reversals, progress, false);
+    }
+
+    private void addReversals(Extent extent, long afterPosition, List<Reversal> reversals) throws IOException {
+        try {
+            storage.openExtent(extent, afterPosition)
+                    .forEachRemaining(recorded -> Optional.ofNullable(createReversal(extent.store(), recorded))
+                            .ifPresent(reversals::add));
+        } catch (MalformedBlockException e) {
+            // Its checksums are valid, so no repair will come, and it must not hold up the other stores.
+            LOG.warn("Skipping the reversals of {}: {}", extent, e.getMessage());
+        }
     }
 
     /** Sends a message to every node, even an empty one, to learn whether it has restarted. */
