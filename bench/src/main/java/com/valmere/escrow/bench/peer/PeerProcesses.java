@@ -78,9 +78,13 @@ final class PeerProcesses implements AutoCloseable {
 
     /** Polls {@code condition}, and fails if a server stops or the timeout passes first. */
     void waitUntil(String description, BooleanSupplier condition) {
-        Polling.waitUntil(
-                TIMEOUT, () -> !servers.stream().allMatch(ProcessHandle::isAlive) || condition.getAsBoolean());
-        if (!condition.getAsBoolean()) {
+        boolean isReached = Polling.waitUntil(TIMEOUT, () -> {
+            if (!servers.stream().allMatch(ProcessHandle::isAlive)) {
+                throw createFailure("a server stopped before " + description);
+            }
+            return condition.getAsBoolean();
+        });
+        if (!isReached) {
             throw createFailure("timed out waiting until " + description);
         }
     }

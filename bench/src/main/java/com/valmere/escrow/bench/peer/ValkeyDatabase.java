@@ -95,7 +95,7 @@ final class ValkeyDatabase implements Database {
         try (Jedis primary = connect(1)) {
             processes.waitUntil("both replicas have fsynced every write", () -> {
                 primary.incr("barrier");
-                return primary.waitAOF(1, 2, 1_000).getValue() == 2;
+                return primary.waitAOF(1, 2, TIMEOUT_MS / 10).getValue() == 2;
             });
         }
     }

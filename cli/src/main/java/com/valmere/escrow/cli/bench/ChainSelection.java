@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 
 /** The options that choose between a running chain and a temporary one. */
 final class ChainSelection {
-    static final int DEFAULT_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    /** One thread offers about 15,000 sales a second; half of its time is the kernel's. */
+    static final int DEFAULT_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
     @Option(
             names = "--dir",
@@ -39,7 +40,7 @@ final class ChainSelection {
             names = "--threads",
             paramLabel = "N",
             converter = OptionTypes.PositiveCount.class,
-            description = "The threads that send load. Default: a quarter of the cores, at most 8.")
+            description = "The threads that send load. Default: half the cores, at most 8.")
     private int threadCount = DEFAULT_THREAD_COUNT;
 
     @ArgGroup(exclusive = false)

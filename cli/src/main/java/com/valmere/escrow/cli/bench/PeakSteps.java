@@ -42,7 +42,7 @@ final class PeakSteps {
                 names = "--threads",
                 paramLabel = "N",
                 converter = OptionTypes.PositiveCount.class,
-                description = "The threads that send requests. Default: a quarter of the cores, at most 8.")
+                description = "The threads that send requests. Default: half the cores, at most 8.")
         private int threadCount = ChainSelection.DEFAULT_THREAD_COUNT;
 
         final Chain openChain() throws IOException {
