@@ -9,11 +9,6 @@
   <artifactId>escrow-simulation</artifactId>
   <description>The seeded whole-chain simulation and its independent model.</description>
 
-  <properties>
-    <!-- On 2 cores the optimizing compiler costs a few seeds more than it saves. bin/simulate turns it on. -->
-    <test.jvm.options>-XX:+UseParallelGC -XX:TieredStopAtLevel=1</test.jvm.options>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>

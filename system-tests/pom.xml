@@ -44,6 +44,11 @@
           <systemPropertyVariables>
             <escrow.version>${project.version}</escrow.version>
           </systemPropertyVariables>
+          <!-- A test's node lives for seconds, and never repays the optimizing compiler. -->
+          <environmentVariables>
+            <ESCROW_HUB_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</ESCROW_HUB_JAVA_OPTIONS>
+            <ESCROW_STORE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</ESCROW_STORE_JAVA_OPTIONS>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>

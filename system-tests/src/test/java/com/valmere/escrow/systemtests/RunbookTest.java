@@ -51,6 +51,9 @@ class RunbookTest {
         assertThat(chain.runCommand("cluster", "status").requireSuccess()).doesNotContain("store-" + store);
         assertThat(chain.runCommand("store", "add", "--store", store).requireFailure(1))
                 .contains("retired");
+        // An import waits for the connected stores, which the retired one must not remain.
+        chain.createAccount(100, 1);
+        assertThat(hubs.getStore(store).mode()).isEqualTo("partitioned");
         chain.assertCleanAudit();
     }
 

@@ -34,7 +34,7 @@ final class SessionTimers {
     }
 
     void checkSession(StoreLink link, SessionView session, long nowMs) {
-        if (session.getIsRetired() || link.hasSubmittedTimeout) {
+        if (link.hasSubmittedTimeout) {
             return;
         }
         if (session.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {
@@ -68,6 +68,7 @@ final class SessionTimers {
             link.partitionedAtMs = nowMs;
         }
         if (!session.getIsReclaimable()
+                && !session.getIsRetired()
                 && nowMs - link.partitionedAtMs >= context.timeouts().reclaimDelayMs()) {
             submitTimeout(link, LedgerCommand.newBuilder().setAllowReclaim(getSessionEpoch(session)));
         }
