@@ -3,6 +3,7 @@ package com.valmere.escrow.cluster.node;
 import com.valmere.escrow.cluster.Polling;
 import com.valmere.escrow.cluster.process.LockFile;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class AotCache {
     private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
-    private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(2);
 
     private final List<String> javaCommand;
     private final List<Path> jars;
@@ -97,6 +98,10 @@ final class AotCache {
         if (!Polling.waitUntil(TRAINING_TIMEOUT, () -> !process.isAlive()) || process.exitValue() != 0) {
             process.destroyForcibly();
             throw new IOException("the training run failed; its output is in " + logFile);
+        }
+        // A cache that a power loss had torn would crash every node at its start.
+        try (FileChannel channel = FileChannel.open(outputFile)) {
+            channel.force(true);
         }
         Files.move(outputFile, file, StandardCopyOption.ATOMIC_MOVE);
     }

@@ -1,5 +1,7 @@
 package com.valmere.escrow.cluster.node;
 
+import java.util.function.LongSupplier;
+
 /**
  * Keeps a store node's heap near its live size. The serial collector grows the old generation to its limit before it
  * ever collects it, which would cost each of thousands of processes several times the memory that it needs.
@@ -8,21 +10,28 @@ final class HeapCompactor implements Runnable {
     static final long CHECK_INTERVAL_MS = 5_000;
 
     /** At a store's usual rate, this much garbage takes minutes to build up. */
-    private static final long MIN_GROWTH_BYTES = 8 << 20;
+    private static final long MIN_GROWTH_BYTES = 6 << 20;
 
-    /** A heap that grows faster than this between two checks is under a load that the pause would hurt. */
+    /** A heap that grows by more than this between two checks is under a load that the pause would hurt. */
     private static final long MAX_RECENT_GROWTH_BYTES = 2 << 20;
 
+    private final LongSupplier heapSizeBytes;
+    private final Runnable fullCollection;
     private long compactedSizeBytes;
     private long previousSizeBytes;
 
+    HeapCompactor(LongSupplier heapSizeBytes, Runnable fullCollection) {
+        this.heapSizeBytes = heapSizeBytes;
+        this.fullCollection = fullCollection;
+    }
+
     @Override
     public void run() {
-        long sizeBytes = Runtime.getRuntime().totalMemory();
+        long sizeBytes = heapSizeBytes.getAsLong();
         if (sizeBytes - compactedSizeBytes > Math.max(MIN_GROWTH_BYTES, compactedSizeBytes / 8)
                 && sizeBytes - previousSizeBytes < MAX_RECENT_GROWTH_BYTES) {
-            System.gc();
-            sizeBytes = Runtime.getRuntime().totalMemory();
+            fullCollection.run();
+            sizeBytes = heapSizeBytes.getAsLong();
             compactedSizeBytes = sizeBytes;
         }
         compactedSizeBytes = Math.min(compactedSizeBytes, sizeBytes);

@@ -21,6 +21,7 @@ public final class NodeCommandLine {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
+            "-Dio.netty.leakDetection.level=disabled",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
             // The AOT cache needs one setting for all nodes. It limits a heap to 32 GiB.
@@ -44,6 +45,8 @@ public final class NodeCommandLine {
             "-XX:-ShrinkHeapInSteps",
             "-XX:MarkSweepDeadRatio=0",
             "-XX:TrimNativeHeapInterval=20000",
+            // A code cache below 240 MiB is one segment, not three, and so fills fewer huge pages.
+            "-XX:ReservedCodeCacheSize=64m",
             "-XX:CICompilerCount=2",
             // At a store's usual rate the optimizing compiler costs more CPU and memory than it saves. With these
             // thresholds it starts after hours at that rate, or after seconds of a high load.

@@ -106,7 +106,8 @@ final class NodeProcess implements AutoCloseable {
         startedNode.registerRoutes(router);
         credentials.watch(loop, network::closeRevokedConnections);
         if (config.id().role() == NodeId.Role.STORE) {
-            loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, new HeapCompactor());
+            loop.scheduleRepeatedly(
+                    HeapCompactor.CHECK_INTERVAL_MS, new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc));
         }
         ProcessMetrics.register(metrics, config, startedNode, credentials);
     }
