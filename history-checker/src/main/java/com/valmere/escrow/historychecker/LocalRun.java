@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLContext;
 
 /** A run with the nemesis on a new local chain. The supplier listens on {@code basePort}, and the chain above it. */
@@ -58,6 +59,9 @@ record LocalRun(
                     audit.exitCode() == 0 ? 200 : 0,
                     Json.createObject().put("output", audit.output()));
             recorder.recordDrain();
+        } catch (IllegalStateException | CompletionException e) {
+            // What was recorded may explain the failure, and an incomplete history never passes.
+            System.err.println("seed " + seed + " did not finish: " + e);
         } finally {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }

@@ -28,6 +28,7 @@ final class LinkFaults {
     }
 
     private static final int RECLAIM_CUT_MS = 21_000;
+    private static final int CUT_COUNT = 4;
 
     private final LocalChain chain;
     private final HistoryFile history;
@@ -56,11 +57,8 @@ final class LinkFaults {
             case CUT_STORE -> cutLinks(storeOption, "", targets, random.nextInt(4000, 10_000));
             case CUT_STORE_UNTIL_RECLAIM -> cutLinks(storeOption, "", targets, RECLAIM_CUT_MS);
             case CUT_STORE_ONE_WAY -> cutLinks(storeOption, direction, List.of(), durationMs);
-            case FLAP_STORE -> flapLinks(storeOption, targets, 5, 2000);
-            case CUT_DURING_MERGE -> {
-                cutLinks(storeOption, "", targets, RECLAIM_CUT_MS);
-                yield flapLinks(storeOption, targets, 2, 1);
-            }
+            case FLAP_STORE -> flapLinks(storeOption, targets);
+            case CUT_DURING_MERGE -> interruptMerge(storeOption, targets);
             case CUT_HUB -> cutLinks("--hub " + hub, "", List.of(), durationMs);
             case CUT_HUB_FROM_HUB ->
                 cutLinks("--hub " + hub, " --from-hub " + (hub % 3 + 1) + direction, List.of(), durationMs);
@@ -69,21 +67,40 @@ final class LinkFaults {
         };
     }
 
-    private String flapLinks(String target, List<Integer> isolatedStores, int cutCount, int maxHealedMs) {
-        for (int index = 0; index < cutCount; index++) {
-            Tasks.sleepMs(random.nextInt(maxHealedMs));
-            cutLinks(target, "", isolatedStores, random.nextInt(5000));
+    private String flapLinks(String target, List<Integer> isolatedStores) {
+        for (int index = 0; index < CUT_COUNT; index++) {
+            Tasks.sleepMs(random.nextInt(2000));
+            cutLinks(target, "", isolatedStores, random.nextInt(6000));
         }
         return target;
     }
 
+    /** A command takes longer to start than a merge takes, so the next cut starts while the heal still runs. */
+    private String interruptMerge(String target, List<Integer> isolatedStores) {
+        holdCut(target, isolatedStores, RECLAIM_CUT_MS);
+        for (int index = 0; index < CUT_COUNT; index++) {
+            int delayMs = random.nextInt(100, 600 * (index + 1));
+            Tasks.runConcurrently(List.<Runnable>of(() -> chain.runClusterCommand("heal " + target), () -> {
+                Tasks.sleepMs(delayMs);
+                chain.runClusterCommand("cut " + target);
+            }));
+            Tasks.sleepMs(random.nextInt(4000));
+        }
+        chain.runClusterCommand("heal " + target);
+        return target;
+    }
+
     private String cutLinks(String target, String options, List<Integer> isolatedStores, int durationMs) {
-        chain.runClusterCommand("cut " + target + options);
+        holdCut(target + options, isolatedStores, durationMs);
+        chain.runClusterCommand("heal " + target);
+        return target + options;
+    }
+
+    private void holdCut(String arguments, List<Integer> isolatedStores, int durationMs) {
+        chain.runClusterCommand("cut " + arguments);
         long startUs = history.getTimeUs();
         Tasks.sleepMs(durationMs);
         isolatedStores.forEach(
-                store -> history.appendInterval(Kind.CUT, startUs, store, target, 0, Json.createObject()));
-        chain.runClusterCommand("heal " + target);
-        return target + options;
+                store -> history.appendInterval(Kind.CUT, startUs, store, arguments, 0, Json.createObject()));
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -18,11 +19,13 @@ record Catalog(String runId) {
         /** Never voided, so that {@code sold} only grows. */
         MONOTONIC(2, 100_000_000),
         /** Scarce, with an oversell limit of 0. */
-        STRICT(3, 60),
-        /** Scarce, with a small oversell limit. */
+        STRICT(2, 60),
+        /** Restocked only when it is sold out, so that a long cut causes an overrun. */
+        CONTESTED(5, 60),
+        /** The same, with a small oversell limit. */
         LIMITED(2, 60),
         /** Scarce, with the default oversell limit. */
-        SCARCE(4, 60),
+        SCARCE(3, 60),
         /** Scarce, and the only class that gets negative adjustments. */
         ADJUSTED(2, 60);
 
@@ -36,7 +39,7 @@ record Catalog(String runId) {
     }
 
     private static final int ACCOUNT_COUNT = 12;
-    private static final long SMALL_OVERSELL_LIMIT = 7;
+    private static final long SMALL_OVERSELL_LIMIT = 4;
 
     List<String> listSkus(ItemClass... itemClasses) {
         return Arrays.stream(itemClasses)
@@ -46,7 +49,16 @@ record Catalog(String runId) {
     }
 
     List<String> listScarceSkus() {
-        return listSkus(ItemClass.STRICT, ItemClass.LIMITED, ItemClass.SCARCE, ItemClass.ADJUSTED);
+        return listSkus(ItemClass.STRICT, ItemClass.SCARCE, ItemClass.ADJUSTED);
+    }
+
+    List<String> listContestedSkus() {
+        return listSkus(ItemClass.CONTESTED, ItemClass.LIMITED);
+    }
+
+    List<String> listExhaustibleSkus() {
+        return Stream.concat(listScarceSkus().stream(), listContestedSkus().stream())
+                .toList();
     }
 
     List<String> listAccounts() {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.historychecker.recorder;
 
+import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import com.valmere.escrow.historychecker.recorder.Catalog.ItemClass;
@@ -29,10 +30,27 @@ final class Operator {
         boolean isNegative = random.nextInt(5) == 0;
         String sku =
                 Tasks.pickElement(random, isNegative ? catalog.listSkus(ItemClass.ADJUSTED) : catalog.listScarceSkus());
+        adjustStock(
+                sku,
+                isNegative ? -random.nextLong(1, 20) : random.nextLong(10, 70),
+                !isNegative && random.nextBoolean());
+    }
+
+    void restockSoldOutItem() {
+        String sku = Tasks.pickElement(random, catalog.listContestedSkus());
+        Event read = client.sendGet(workload.pickNode(0, random), "/v1/items/" + sku);
+        if (read.isSuccess() && Json.getLong(read.response(), "on_hand") == 0) {
+            long quantity =
+                    random.nextLong(8, 30) * workload.deployment.listStores().size();
+            adjustStock(sku, Json.getLong(read.response(), "debt") + quantity, true);
+        }
+    }
+
+    private void adjustStock(String sku, long quantity, boolean isEven) {
         ObjectNode body = Json.createObject()
-                .put("quantity", isNegative ? -random.nextLong(1, 20) : random.nextLong(10, 70))
+                .put("quantity", quantity)
                 .put("reason", catalog.runId() + "-" + adjustmentCount.incrementAndGet());
-        if (!isNegative && random.nextInt(4) > 0) {
+        if (isEven) {
             body.put("allocation", "even");
         }
         Write write = workload.createWrite(0, "/v1/items/" + sku + "/adjustments", body);
@@ -65,7 +83,7 @@ final class Operator {
                                 node,
                                 "/v1/gift-cards/lookup",
                                 Json.createObject().put("code", code)));
-            default -> readItem(Kind.SLICE_READ, node, catalog.listScarceSkus());
+            default -> readItem(Kind.SLICE_READ, node, catalog.listExhaustibleSkus());
         }
     }
 

@@ -99,6 +99,7 @@ public final class Recorder {
             tasks.add(createLoop(isRunning, pauseMs + 80, operator::readOutcome));
             tasks.add(createLoop(isRunning, 60 * pauseMs + 600, operator::sendAdjustment));
         }
+        tasks.add(createLoop(isRunning, 10 * pauseMs + 400, operator::restockSoldOutItem));
         for (Node node : deployment.listNodes(0)) {
             tasks.add(createLoop(isRunning, pauseMs + 50, () -> operator.readHub(node)));
         }
@@ -190,7 +191,7 @@ public final class Recorder {
     /** For each scarce item, tries to sell one unit more than its stock at one store, and then exactly its stock. */
     public void recordDrain() {
         var sequence = new AtomicLong();
-        Tasks.runConcurrently(catalog.listScarceSkus().stream()
+        Tasks.runConcurrently(catalog.listExhaustibleSkus().stream()
                 .<Runnable>map(
                         sku -> () -> drainItem(sku, Tasks.pickElement(random, deployment.listStores()), sequence))
                 .toList());

@@ -68,10 +68,11 @@ final class Till {
 
     private Write createOperation() {
         int percentile = random.nextInt(100);
-        if (percentile < 52) {
+        if (percentile < 38) {
             return createSale();
         } else if (percentile < 60) {
-            return createMonotonicSale();
+            return createFinalSale(
+                    percentile < 54 ? catalog.listContestedSkus() : catalog.listSkus(ItemClass.MONOTONIC));
         } else if (percentile < 68) {
             return Workload.pickRecentElement(reversibleSales, random)
                     .map(this::createVoid)
@@ -116,9 +117,10 @@ final class Till {
         return sale;
     }
 
-    private Write createMonotonicSale() {
+    /** Returns a sale that is never voided. */
+    private Write createFinalSale(List<String> skus) {
         ObjectNode body = Json.createObject();
-        addLine(body.putArray("lines"), catalog.listSkus(ItemClass.MONOTONIC));
+        addLine(body.putArray("lines"), skus);
         return createWrite("sales", body);
     }
 
