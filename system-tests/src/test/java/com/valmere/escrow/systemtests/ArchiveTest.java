@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -18,7 +19,6 @@ import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
-import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

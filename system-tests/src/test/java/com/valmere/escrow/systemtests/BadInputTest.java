@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
-import com.valmere.escrow.systemtests.harness.Till;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;

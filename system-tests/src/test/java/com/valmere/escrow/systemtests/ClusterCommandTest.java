@@ -6,11 +6,11 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.ParallelTasks;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
-import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

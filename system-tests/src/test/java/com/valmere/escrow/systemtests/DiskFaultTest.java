@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.Polling;
 import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
@@ -12,7 +13,6 @@ import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.NodeFaults;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
-import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.api.ApiResponse;
 import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
-import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,10 +6,10 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.systemtests.harness.NamespaceChain;
 import com.valmere.escrow.systemtests.harness.NamespaceChain.Answer;
 import com.valmere.escrow.systemtests.harness.NamespaceNetwork;
-import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

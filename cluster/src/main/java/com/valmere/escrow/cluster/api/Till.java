@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A till of one store. It numbers its writes, and repeats each until its outcome is known. Thread-safe. */
-public class Till {
+public final class Till {
     private final ApiClient api;
     private final String name;
     private final AtomicLong lastSequence = new AtomicLong();

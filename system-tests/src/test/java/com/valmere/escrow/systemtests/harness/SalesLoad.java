@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.Polling;
 import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.cluster.api.Till;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

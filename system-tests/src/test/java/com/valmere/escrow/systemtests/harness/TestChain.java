@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.cluster.config.ChainSettings;
 import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.local.LocalLinks;
