@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** {@link PeakScenario} in three steps, so that load generators on many machines can each take some stores. */
@@ -47,9 +48,28 @@ public final class DistributedPeak {
         return figures;
     }
 
-    /** Sells at {@code stores}, checks their histories at the three hubs, and saves the result. */
+    /** Sends {@code operationCount} operations to each of {@code stores}, as fast as they take them. No hub is asked. */
+    public Figures sellBacklog(Chain chain, TrafficSettings settings, List<Integer> stores, long operationCount)
+            throws IOException {
+        Traffic traffic = settings.createTraffic(OperationMix.CHECKOUT);
+        Pacing pacing = new Pacing.ClosedLoop(StormScenario.TILL_COUNT, _ -> operationCount);
+        Window window = CheckedRun.createWindow(chain, Duration.ZERO, StormScenario.MAX_BACKLOG_TIME);
+        LoadResult result = chain.await(new Load(traffic, stores, pacing, window, false).start(chain));
+
+        Figures figures = new Figures("peak-backlog", settings.seed(), stores.size());
+        figures.putCount("accepted_operations", result.acknowledgements().countOperations());
+        figures.getErrors().addAll(result.errors());
+        return figures;
+    }
+
+    /** Sells at {@code stores}, checks the histories of the first few at the three hubs, and saves the result. */
     public Figures runGenerator(
-            Chain chain, TrafficSettings settings, List<Integer> stores, Window window, boolean prefetches)
+            Chain chain,
+            TrafficSettings settings,
+            List<Integer> stores,
+            Window window,
+            boolean prefetches,
+            int scannedStoreCount)
             throws IOException {
         Traffic traffic = settings.createTraffic(OperationMix.ALL);
         long nowNs = chain.getTimeNs();
@@ -68,7 +88,7 @@ public final class DistributedPeak {
         files.writeGeneratorResult(new GeneratorResult(settings, window, stores, null, result));
         HubCheck check = new HubCheck(chain, result.acknowledgements(), result.errors());
         long mergeMs = check.waitUntilMerged().toMillis();
-        check.checkHistories(Set.of());
+        check.checkHistories(stores.stream().skip(scannedStoreCount).collect(Collectors.toSet()));
         files.writeGeneratorResult(new GeneratorResult(settings, window, stores, mergeMs, result));
 
         Figures figures = new Figures("peak-load", settings.seed(), stores.size());

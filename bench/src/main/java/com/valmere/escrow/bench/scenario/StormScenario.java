@@ -27,8 +27,8 @@ import java.util.stream.Collectors;
  * @param duration how long after the heal the tills' latency is measured
  */
 public record StormScenario(TrafficSettings settings, long operationCount, Duration duration, StormFaults faults) {
-    private static final int TILL_COUNT = 128;
-    private static final Duration MAX_BACKLOG_TIME = Duration.ofHours(6);
+    static final int TILL_COUNT = 128;
+    static final Duration MAX_BACKLOG_TIME = Duration.ofHours(6);
     private static final Duration WARMUP = Duration.ofSeconds(5);
     /** Each round sends what the previous ones lack because of refusals. */
     private static final int MAX_BACKLOG_ROUND_COUNT = 20;

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The three steps of {@code bench peak} on many machines. */
+/** The steps of {@code bench peak} on many machines. */
 final class PeakSteps {
     private PeakSteps() {}
 
@@ -92,6 +92,14 @@ final class PeakSteps {
         @Option(names = "--no-prefetch", description = "Tills do not announce redemptions.")
         private boolean omitsPrefetches;
 
+        @Option(
+                names = "--scanned-stores",
+                paramLabel = "N",
+                converter = OptionTypes.PositiveCount.class,
+                description =
+                        "Read back the histories of only this many of the stores. The others are checked through the totals and the audit. Default: all.")
+        private int scannedStoreCount = Integer.MAX_VALUE;
+
         @Override
         Figures runScenario() throws IOException {
             Window window = Window.of(TimeUnit.SECONDS.toNanos(startSeconds), time.warmup, time.duration);
@@ -102,7 +110,34 @@ final class PeakSteps {
                                 traffic.createSettings(chain),
                                 requireStores(chain, stores),
                                 window,
-                                !omitsPrefetches);
+                                !omitsPrefetches,
+                                scannedStoreCount);
+            }
+        }
+    }
+
+    @Command(
+            name = "backlog",
+            description =
+                    "Sells at stores that you have cut off, as fast as they can, to prepare a storm. Heal them during a later 'load' with another --seed.",
+            footer = "  escrow bench peak backlog --dir chain --results run1 --stores 1-10")
+    static final class Backlog extends DeploymentStep {
+        @Option(names = "--stores", paramLabel = "LIST", required = true, description = "This generator's stores.")
+        private Converters.StoreList stores;
+
+        @Option(
+                names = "--operations",
+                paramLabel = "N",
+                converter = OptionTypes.PositiveCount.class,
+                description = "The operations to send to each store. Default: ${DEFAULT-VALUE}.")
+        private int operationCount = 720_000;
+
+        @Override
+        Figures runScenario() throws IOException {
+            try (Chain chain = openChain()) {
+                return createPeak()
+                        .sellBacklog(
+                                chain, traffic.createSettings(chain), requireStores(chain, stores), operationCount);
             }
         }
     }
