@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -80,7 +81,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             tasks.add(task);
             scheduleDrain();
         } else {
-            nettyLoop.execute(() -> execute(task));
+            try {
+                nettyLoop.execute(() -> execute(task));
+            } catch (RejectedExecutionException _) {
+                // The loop is closed, and background work that outlived it has no one to report to.
+            }
         }
     }
 
@@ -195,11 +200,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 .connect(address);
     }
 
-    /** Closes every socket and ends the threads. Call it on another thread than the loop's. */
+    /** Closes every socket, waits for background work and ends the threads. Call it on another thread than the loop's. */
     @Override
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        backgroundPool.shutdown();
+        backgroundPool.close();
         synchronized (this) {
             if (ioGroup != null) {
                 ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
@@ -255,7 +260,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         try {
             task.run();
         } catch (Throwable e) {
-            halt("a task on the event loop failed", e);
+            // The last tasks of a closing loop cannot schedule any more.
+            if (!nettyLoop.isShuttingDown()) {
+                halt("a task on the event loop failed", e);
+            }
         }
     }
 

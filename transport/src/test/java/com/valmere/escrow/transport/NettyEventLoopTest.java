@@ -106,6 +106,15 @@ class NettyEventLoopTest {
     }
 
     @Test
+    void dropsATaskAfterItIsClosed() {
+        loop.close();
+
+        loop.execute(() -> events.add("late"));
+
+        assertThat(events).isEmpty();
+    }
+
+    @Test
     void haltsWhenATaskThrows() throws InterruptedException {
         IllegalStateException failure = new IllegalStateException();
 
