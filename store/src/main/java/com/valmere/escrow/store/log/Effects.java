@@ -86,8 +86,10 @@ public final class Effects {
     }
 
     private void creditLines(Sink sink, Outcome outcome, EncodedRequest request) {
-        for (int i = 0; i < request.getItemKeysCount(); i++) {
-            addCredit(sink, outcome, request.getItemKeys(i), request.getQuantities(i));
+        Column keys = new Column(request.getItemKeys());
+        Column quantities = new Column(request.getQuantities());
+        while (keys.hasValue()) {
+            addCredit(sink, outcome, keys.readValue(), quantities.readValue());
         }
     }
 
@@ -99,8 +101,10 @@ public final class Effects {
     }
 
     private static void addLines(Sink sink, Sum sum, EncodedRequest request) {
-        for (int i = 0; i < request.getItemKeysCount(); i++) {
-            addEffect(sink, sum, request.getItemKeys(i), request.getQuantities(i));
+        Column keys = new Column(request.getItemKeys());
+        Column quantities = new Column(request.getQuantities());
+        while (keys.hasValue()) {
+            addEffect(sink, sum, keys.readValue(), quantities.readValue());
         }
     }
 

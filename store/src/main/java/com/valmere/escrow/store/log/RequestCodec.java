@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.log;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
@@ -138,16 +140,19 @@ public final class RequestCodec {
     }
 
     private static EncodedRequest.Builder encodeLines(EncodedRequest.Builder encoded, List<Line> lines) {
-        for (Line line : lines) {
-            encoded.addItemKeys(line.itemKey()).addQuantities(line.quantity()).addUnitPrices(line.unitPrice());
-        }
-        return encoded;
+        return encoded.setItemKeys(Column.encodeColumn(lines, Line::itemKey))
+                .setQuantities(Column.encodeColumn(lines, Line::quantity))
+                .setUnitPrices(Column.encodeColumn(lines, line -> CodedOutputStream.encodeZigZag64(line.unitPrice())));
     }
 
     private static List<Line> decodeLines(EncodedRequest encoded) {
-        List<Line> lines = new ArrayList<>(encoded.getItemKeysCount());
-        for (int i = 0; i < encoded.getItemKeysCount(); i++) {
-            lines.add(new Line(encoded.getItemKeys(i), encoded.getQuantities(i), encoded.getUnitPrices(i)));
+        
+        Column keys = new Column(encoded.getItemKeys());
+        Column quantities = new Column(encoded.getQuantities());
+        Column prices = new Column(encoded.getUnitPrices());
+        List<Line> lines = new ArrayList<>(quantities.countValues()); while (keys.hasValue()) {
+            lines.add(new Line(
+                    keys.readValue(), quantities.readValue(), CodedInputStream.decodeZigZag64(prices.readValue())));
         }
         return lines;
     }

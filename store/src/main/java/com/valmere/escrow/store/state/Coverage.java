@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.Refusal;
@@ -86,9 +87,11 @@ final class Coverage {
     }
 
     static Long2LongLinkedOpenHashMap sumDebits(EncodedRequest request) {
-        Long2LongLinkedOpenHashMap debits = new Long2LongLinkedOpenHashMap(request.getItemKeysCount() + 2);
-        for (int i = 0; i < request.getItemKeysCount(); i++) {
-            debits.addTo(request.getItemKeys(i), request.getQuantities(i));
+
+        Column keys = new Column(request.getItemKeys());
+        Column quantities = new Column(request.getQuantities());
+        Long2LongLinkedOpenHashMap debits = new Long2LongLinkedOpenHashMap(quantities.countValues() + 2); while (keys.hasValue()) {
+            debits.addTo(keys.readValue(), quantities.readValue());
         }
         if (request.getRedeemPoints() > 0) {
             debits.put(request.getAccountKey(), request.getRedeemPoints());

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.wire.EncodedRequest;
 
 /**
@@ -24,8 +25,9 @@ final class CreditLimit {
     boolean admitRequest(EncodedRequest request) {
         long credit = request.getEarnPoints() + request.getReversePoints();
         if (request.getRestock() || request.getType() == EncodedRequest.Type.TYPE_DELIVERY) {
-            for (int i = 0; i < request.getQuantitiesCount(); i++) {
-                credit = Math.addExact(credit, request.getQuantities(i));
+            Column quantities = new Column(request.getQuantities());
+            while (quantities.hasValue()) {
+                credit = Math.addExact(credit, quantities.readValue());
             }
         }
         if (credit < OVERSIZED_CREDIT) {

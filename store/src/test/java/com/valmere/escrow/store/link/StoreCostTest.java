@@ -166,7 +166,8 @@ class StoreCostTest {
         SplittableRandom random = new SplittableRandom(sale);
         List<Line> lines = new ArrayList<>();
         for (int i = 0; i < lineCount; i++) {
-            lines.add(new Line(11 * Math.round(36_000 * Math.pow(random.nextDouble(), 5)), 1, random.nextInt(50, 2_000)));
+            lines.add(new Line(
+                    11 * Math.round(36_000 * Math.pow(random.nextDouble(), 5)), 1, random.nextInt(50, 2_000)));
         }
         long account = Keys.ofAccount(Integer.toString(random.nextInt(random.nextInt(5) == 0 ? 12_000_000 : 6_667)));
         Identity identity = new Identity("till " + sale % TILL_COUNT, sale / TILL_COUNT);

@@ -1,0 +1,58 @@
+package com.valmere.escrow.store.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.valmere.escrow.protocol.Line;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Reads one column of a request's lines, which has the bytes of a packed repeated field. A sale is parsed and written
+ * several times on its way, and as plain bytes its lines are copied each time instead of being decoded.
+ */
+public final class Column {
+    private final byte[] bytes;
+    private int offset;
+
+    public Column(ByteString bytes) {
+        this.bytes = bytes.toByteArray();
+    }
+
+    static ByteString encodeColumn(List<Line> lines, ToLongFunction<Line> field) {
+        int sizeBytes = 0;
+        for (Line line : lines) {
+            sizeBytes += CodedOutputStream.computeUInt64SizeNoTag(field.applyAsLong(line));
+        }
+        byte[] bytes = new byte[sizeBytes];
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        try {
+            for (Line line : lines) {
+                output.writeUInt64NoTag(field.applyAsLong(line));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    public int countValues() { int count = 0; for (byte group : bytes) { count += group >= 0 ? 1 : 0; } return count;
+    }
+
+    public boolean hasValue() {
+        return offset < bytes.length;
+    }
+
+    public long readValue() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte group = bytes[offset++];
+            value |= (group & 0x7FL) << shift;
+            if (group >= 0) {
+                return value;
+            }
+        }
+    }
+}
