@@ -109,7 +109,7 @@ final class Dispatcher {
             return CompletableFuture.completedFuture(Responses.describeOverload("too many requests are in progress"));
         }
         openCallCount++;
-        openBodySizeBytes += call.getSizeBytes();
+        openBodySizeBytes += call.sizeBytes();
         OpenCall open = new OpenCall(call, context.loop().getMonotonicTimeMs() + retryPeriodMs);
         startAttempt(open);
         return open.response;
@@ -167,7 +167,7 @@ final class Dispatcher {
             return;
         }
         openCallCount--;
-        openBodySizeBytes -= open.call.getSizeBytes();
+        openBodySizeBytes -= open.call.sizeBytes();
         if (!remoteCalls.isEmpty()) {
             remoteCalls.remove(open);
         }

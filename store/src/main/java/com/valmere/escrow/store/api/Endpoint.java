@@ -25,9 +25,16 @@ record Endpoint(
             List<String> parameters,
             byte[] body,
             @Nullable Attempt attempt,
-            NodeId origin) {
-        int getSizeBytes() {
-            return attempt == null ? body.length : body.length + attempt.getSerializedSize();
+            NodeId origin,
+            int sizeBytes) {
+        Call(Endpoint endpoint, List<String> parameters, byte[] body, @Nullable Attempt attempt, NodeId origin) {
+            this(
+                    endpoint,
+                    parameters,
+                    body,
+                    attempt,
+                    origin,
+                    body.length + (attempt == null ? 0 : attempt.getSerializedSize()));
         }
     }
 

@@ -18,6 +18,7 @@ import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.LogRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves a till's writes on the leader. One that its slices cover takes a single Raft commit. */
 final class TillWrites {
     private static final long CATALOG_POLL_INTERVAL_MS = 25;
+
+    private static final HttpResponse PREFETCH_RESPONSE =
+            new HttpResponse(202, HttpResponse.JSON, "{}".getBytes(StandardCharsets.UTF_8), Map.of());
 
     private final NodeContext context;
     private final StoreState state;
@@ -75,8 +79,7 @@ final class TillWrites {
         quantities
                 .long2LongEntrySet()
                 .fastForEach(entry -> link.getBorrows().prefetchKey(entry.getLongKey(), entry.getLongValue()));
-        return CompletableFuture.completedFuture(
-                HttpResponse.ofJson(202, Map.of("mode", link.getMode().getApiName())));
+        return CompletableFuture.completedFuture(PREFETCH_RESPONSE);
     }
 
     private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {

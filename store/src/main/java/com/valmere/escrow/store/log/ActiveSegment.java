@@ -92,8 +92,12 @@ final class ActiveSegment {
         if (offset == SegmentIndex.ABSENT) {
             return null;
         }
-        flushBuffer();
-        return SegmentReader.readSingleRecord(files, startPosition, offset, sizeBytes);
+        int bufferOffset = offset - getFileSize();
+        if (bufferOffset < 0) {
+            return SegmentReader.readSingleRecord(openFile(), startPosition, offset, getFileSize());
+        }
+        return LogRecord.parseFrom(
+                buffer.slice(bufferOffset + SegmentReader.FRAME_SIZE_BYTES, buffer.getInt(bufferOffset)));
     }
 
     /** Writes the buffered records to the file, and describes it. */
@@ -148,12 +152,19 @@ final class ActiveSegment {
         if (buffer.position() == 0) {
             return;
         }
+        // A failed write must leave the buffer as it was, because a reader may survive the exception.
+        openFile().write(getFileSize(), buffer.slice(0, buffer.position()));
+        buffer.clear();
+    }
+
+    private int getFileSize() {
+        return sizeBytes - buffer.position();
+    }
+
+    private DiskFile openFile() throws IOException {
         if (file == null) {
             file = files.createFile(LogFiles.getLogName(startPosition));
         }
-        int fileOffset = sizeBytes - buffer.position();
-        // A failed write must leave the buffer as it was, because a reader may survive the exception.
-        file.write(fileOffset, buffer.slice(0, buffer.position()));
-        buffer.clear();
+        return file;
     }
 }

@@ -38,7 +38,12 @@ public final class Column {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    public int countValues() { int count = 0; for (byte group : bytes) { count += group >= 0 ? 1 : 0; } return count;
+    public int countValues() {
+        int count = 0;
+        for (byte group : bytes) {
+            count += group >= 0 ? 1 : 0;
+        }
+        return count;
     }
 
     public boolean hasValue() {

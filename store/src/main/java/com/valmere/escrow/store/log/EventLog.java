@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
+import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.store.log.Tills.StreamKind;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -234,8 +235,11 @@ public final class EventLog {
         }
         String indexName = LogFiles.getIndexName(segment.getStartPosition());
         int offset = SegmentIndex.readOffset(files, indexName, segment.getIndexSlotCount(), stream, sequence);
-        return offset == SegmentIndex.ABSENT
-                ? null
-                : SegmentReader.readSingleRecord(files, segment.getStartPosition(), offset, segment.getSizeBytes());
+        if (offset == SegmentIndex.ABSENT) {
+            return null;
+        }
+        try (DiskFile file = files.openExistingFile(LogFiles.getLogName(segment.getStartPosition()))) {
+            return SegmentReader.readSingleRecord(file, segment.getStartPosition(), offset, segment.getSizeBytes());
+        }
     }
 }

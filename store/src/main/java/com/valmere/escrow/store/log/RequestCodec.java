@@ -146,11 +146,12 @@ public final class RequestCodec {
     }
 
     private static List<Line> decodeLines(EncodedRequest encoded) {
-        
+
         Column keys = new Column(encoded.getItemKeys());
         Column quantities = new Column(encoded.getQuantities());
         Column prices = new Column(encoded.getUnitPrices());
-        List<Line> lines = new ArrayList<>(quantities.countValues()); while (keys.hasValue()) {
+        List<Line> lines = new ArrayList<>(quantities.countValues());
+        while (keys.hasValue()) {
             lines.add(new Line(
                     keys.readValue(), quantities.readValue(), CodedInputStream.decodeZigZag64(prices.readValue())));
         }

@@ -14,33 +14,29 @@ final class SegmentReader implements Closeable {
     private static final int SINGLE_READ_SIZE_BYTES = 512;
     private static final int SCAN_READ_SIZE_BYTES = 64 << 10;
 
-    private final String name;
+    private final long startPosition;
     private final DiskFile file;
     private final int endOffset;
     private final int readSizeBytes;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private int offset;
 
-    private SegmentReader(LogFiles files, long startPosition, int offset, int endOffset, int readSizeBytes)
-            throws IOException {
-
-        this.name = LogFiles.getLogName(startPosition);
-        this.file = files.openExistingFile(name);
+    private SegmentReader(DiskFile file, long startPosition, int offset, int endOffset, int readSizeBytes) {
+        this.file = file;
+        this.startPosition = startPosition;
         this.offset = offset;
         this.endOffset = endOffset;
         this.readSizeBytes = readSizeBytes;
     }
 
     static SegmentReader openScan(LogFiles files, long startPosition, int offset, int endOffset) throws IOException {
-        return new SegmentReader(files, startPosition, offset, endOffset, SCAN_READ_SIZE_BYTES);
+        DiskFile file = files.openExistingFile(LogFiles.getLogName(startPosition));
+        return new SegmentReader(file, startPosition, offset, endOffset, SCAN_READ_SIZE_BYTES);
     }
 
-    static LogRecord readSingleRecord(LogFiles files, long startPosition, int offset, int endOffset)
-            throws IOException {
-        try (SegmentReader reader =
-                new SegmentReader(files, startPosition, offset, endOffset, SINGLE_READ_SIZE_BYTES)) {
-            return reader.readRecord();
-        }
+    /** Leaves {@code file} open. */
+    static LogRecord readSingleRecord(DiskFile file, long startPosition, int offset, int endOffset) throws IOException {
+        return new SegmentReader(file, startPosition, offset, endOffset, SINGLE_READ_SIZE_BYTES).readRecord();
     }
 
     boolean hasRecord() {
@@ -61,13 +57,13 @@ final class SegmentReader implements Closeable {
         fillBuffer(FRAME_SIZE_BYTES);
         int length = buffer.getInt(buffer.position());
         if (length <= 0 || length > endOffset - offset - FRAME_SIZE_BYTES) {
-            throw LogFiles.describeCorruption(name, offset);
+            throw LogFiles.describeCorruption(LogFiles.getLogName(startPosition), offset);
         }
         fillBuffer(FRAME_SIZE_BYTES + length);
         int payloadStart = buffer.position() + FRAME_SIZE_BYTES;
         if (buffer.getInt(payloadStart - Integer.BYTES)
                 != LogFiles.computeChecksum(buffer.array(), payloadStart, length)) {
-            throw LogFiles.describeCorruption(name, offset);
+            throw LogFiles.describeCorruption(LogFiles.getLogName(startPosition), offset);
         }
         buffer.position(payloadStart + length);
         offset += FRAME_SIZE_BYTES + length;
@@ -84,7 +80,7 @@ final class SegmentReader implements Closeable {
             return;
         }
         if (requiredBytes > endOffset - offset) {
-            throw LogFiles.describeCorruption(name, offset);
+            throw LogFiles.describeCorruption(LogFiles.getLogName(startPosition), offset);
         }
         int sizeBytes = Math.min(Math.max(requiredBytes, readSizeBytes), endOffset - offset);
         if (buffer.capacity() < sizeBytes) {

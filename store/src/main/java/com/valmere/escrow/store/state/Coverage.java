@@ -90,7 +90,8 @@ final class Coverage {
 
         Column keys = new Column(request.getItemKeys());
         Column quantities = new Column(request.getQuantities());
-        Long2LongLinkedOpenHashMap debits = new Long2LongLinkedOpenHashMap(quantities.countValues() + 2); while (keys.hasValue()) {
+        Long2LongLinkedOpenHashMap debits = new Long2LongLinkedOpenHashMap(quantities.countValues() + 2);
+        while (keys.hasValue()) {
             debits.addTo(keys.readValue(), quantities.readValue());
         }
         if (request.getRedeemPoints() > 0) {
