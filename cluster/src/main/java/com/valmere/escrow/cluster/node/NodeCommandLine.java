@@ -37,7 +37,10 @@ public final class NodeCommandLine {
     private static final List<String> STORE_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-Xms16m",
-            "-Xmn8m",
+            // YoungGenerationSizer moves between these two sizes.
+            "-XX:NewSize=8m",
+            "-XX:MaxNewSize=64m",
+            "-XX:NewRatio=6",
             "-Xmx512m",
             // These let HeapCompactor return the garbage's memory.
             "-XX:MinHeapFreeRatio=5",

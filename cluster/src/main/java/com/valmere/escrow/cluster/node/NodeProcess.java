@@ -106,8 +106,14 @@ final class NodeProcess implements AutoCloseable {
         startedNode.registerRoutes(router);
         credentials.watch(loop, network::closeRevokedConnections);
         if (config.id().role() == NodeId.Role.STORE) {
-            loop.scheduleRepeatedly(
-                    HeapCompactor.CHECK_INTERVAL_MS, new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc));
+            YoungGenerationSizer sizer = new YoungGenerationSizer(httpServer::isBusy);
+            HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
+            loop.scheduleRepeatedly(YoungGenerationSizer.CHECK_INTERVAL_MS, sizer);
+            loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, () -> {
+                if (!sizer.isEnlarged()) {
+                    compactor.run();
+                }
+            });
         }
         ProcessMetrics.register(metrics, config, startedNode, credentials);
     }

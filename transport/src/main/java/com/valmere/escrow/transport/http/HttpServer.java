@@ -91,6 +91,11 @@ public final class HttpServer {
         return pendingRequestCount.get();
     }
 
+    /** Returns whether thousands of requests a second have arrived within the last seconds. */
+    public boolean isBusy() {
+        return threadSelector.isBusy();
+    }
+
     ThreadSelector getThreadSelector() {
         return threadSelector;
     }

@@ -12,10 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Under load, socket calls and parsing would take most of that thread, so connections move to the I/O threads.
  */
 class ThreadSelector {
-    /** The node's event loop is about a quarter busy at this rate. See journal/sale-path.md. */
+    /** The node's event loop is about a third busy at this rate. See journal/sale-path.md. */
     private static final int BUSY_REQUESTS_PER_SECOND = 4_000;
 
-    private static final int SAMPLES_PER_SECOND = 4;
     private static final long COOLDOWN_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final NettyEventLoop loop;
@@ -29,8 +28,8 @@ class ThreadSelector {
     }
 
     void countRequest(long nowNs) {
-        if (requestCount.incrementAndGet() % (BUSY_REQUESTS_PER_SECOND / SAMPLES_PER_SECOND) == 0) {
-            if (nowNs - sampleStartNs < TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND) {
+        if (requestCount.incrementAndGet() % BUSY_REQUESTS_PER_SECOND == 0) {
+            if (nowNs - sampleStartNs < TimeUnit.SECONDS.toNanos(1)) {
                 busyUntilNs = nowNs + COOLDOWN_NS;
             }
             sampleStartNs = nowNs;
