@@ -160,7 +160,7 @@ record Responses(int store, Catalog catalog) {
             case CODE_NOT_A_SALE -> "the original is not a sale";
             case CODE_ORIGINAL_EXPIRED -> "the outcome of the original has expired; book a return instead";
             case CODE_STORE_RETIRED -> "the store has been retired";
-            case CODE_CREDIT_LIMIT_EXCEEDED -> "the store has reached its limit for credits of 2^32 or more";
+            case CODE_CREDIT_LIMIT_EXCEEDED -> "the store has reached its limit for operations that move 2^32 or more";
             case UNRECOGNIZED -> "the operation was refused";
         };
     }

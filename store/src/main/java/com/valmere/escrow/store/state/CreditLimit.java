@@ -21,14 +21,18 @@ final class CreditLimit {
         return oversizedTotal;
     }
 
-    /** Counts the unbounded quantities of {@code request}, or returns false if they would exceed the limit. */
+    /**
+     * Counts the quantities of {@code request}, or returns false if they would exceed the limit. A sale's debits count,
+     * because its void credits them.
+     */
     boolean admitRequest(EncodedRequest request) {
-        long credit = request.getEarnPoints() + request.getReversePoints();
-        if (request.getRestock() || request.getType() == EncodedRequest.Type.TYPE_DELIVERY) {
-            Column quantities = new Column(request.getQuantities());
-            while (quantities.hasValue()) {
-                credit = Math.addExact(credit, quantities.readValue());
-            }
+        long credit = request.getEarnPoints()
+                + request.getRedeemPoints()
+                + request.getReversePoints()
+                + request.getGiftCard().getAmount();
+        Column quantities = new Column(request.getQuantities());
+        while (quantities.hasValue()) {
+            credit = Math.addExact(credit, quantities.readValue());
         }
         if (credit < OVERSIZED_CREDIT) {
             return true;

@@ -110,6 +110,21 @@ class StoreStateMachineTest {
                 .isFalse();
     }
 
+    @Test
+    void repeatedSalesAndVoidsCannotOverflowAReport() {
+        store.changeMode(Mode.PARTITIONED);
+        List<Line> lines = Collections.nCopies(Limits.MAX_LINE_COUNT, new Line(0, Limits.MAX_QUANTITY, Line.NO_PRICE));
+        store.applyOperation(new Operation.Delivery(lines, false));
+        Outcome sale = Outcome.getDefaultInstance();
+        for (int i = 0; i < 100 && !sale.hasRefusal(); i++) {
+            sale = getOutcome(store.applyOperation(new Operation.Sale(lines, Operation.NO_ACCOUNT, 0, 0, null)));
+            store.applyOperation(
+                    new Operation.VoidSale(new Identity("7", sale.getRequest().getSequence())));
+        }
+
+        assertThat(sale.getRefusal().getCode()).isEqualTo(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED);
+    }
+
     private long getRemainingPoints(long directoryIndex) {
         return store.getState().getPartitionedPoints(ACCOUNT, ALLOWANCE, directoryIndex);
     }
