@@ -165,6 +165,25 @@ class ArchiveChainTest {
     }
 
     @Test
+    void listsAnExcessAsSoonAsItIsMergedAndRightAfterARestart() {
+        sellItems(1, 1);
+        Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", lastSequence);
+        postOperation(2, "/v1/returns", Map.of("lines", createLines(2), "original", original));
+        while (callHub("GET", "/v1/stores/2", null).get("merged_position").asLong() == 0) {
+            simulator.runFor(10);
+        }
+        assertThat(listDiscrepancies()).hasSize(1);
+
+        for (NodeId node : List.of(NodeId.ofHub(1, 2), NodeId.ofHub(1, 1))) {
+            simulator.getHost(node).crash();
+            simulator.getHost(node).wipeDisk();
+            cluster.startNode(node);
+
+            assertThat(listDiscrepancies()).hasSize(1);
+        }
+    }
+
+    @Test
     void listsParkedPointsAndReturnsOfVoidedOrUnknownSales() {
         postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "account", "404", "earn_points", 12));
         int voidedSequence = sellItems(1, 1).get("sequence").asInt();

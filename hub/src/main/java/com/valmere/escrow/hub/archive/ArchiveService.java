@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.archive.audit.AuditWorker;
 import com.valmere.escrow.hub.archive.audit.Pruner;
 import com.valmere.escrow.hub.archive.discrepancy.DiscrepancyEndpoint;
 import com.valmere.escrow.hub.archive.discrepancy.ExcessReturnFinder;
+import com.valmere.escrow.hub.archive.discrepancy.MergedHistoryBarrier;
 import com.valmere.escrow.hub.archive.discrepancy.ReversalScanner;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
@@ -43,6 +44,7 @@ public final class ArchiveService {
     private final AuditWorker auditWorker;
     private final AuditEndpoint auditEndpoint;
     private final ExcessReturnFinder excessReturns;
+    private final ReversalScanner reversals;
     private final DiscrepancyEndpoint discrepancyEndpoint;
     private final StoreRebuilder rebuilder;
 
@@ -65,7 +67,9 @@ public final class ArchiveService {
         excessReturns = new ExcessReturnFinder(context, storage);
         excessReturns.start();
         new Pruner(context, ledger, storage).start();
-        new ReversalScanner(context, storage, client).start();
+        reversals = new ReversalScanner(
+                context, storage, client, new MergedHistoryBarrier(context, ledger, storage, sources));
+        reversals.start();
         rpc.serve(this::handleRequest);
     }
 
@@ -103,12 +107,15 @@ public final class ArchiveService {
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
             case REBUILD_STORE ->
                 rebuilder.rebuildStore(request.getRebuildStore()).thenApply(response::setRendered);
-            case ADD_REVERSALS ->
-                CompletableFuture.completedFuture(response.setIncarnation(
-                        excessReturns.addReversals(request.getAddReversals().getReversalsList())));
+            case ADD_REVERSALS -> {
+                excessReturns.addReversals(request.getAddReversals().getReversalsList());
+                yield CompletableFuture.completedFuture(response.setIncarnation(excessReturns.getIncarnation()));
+            }
+            case FLUSH_REVERSALS -> reversals.flushReversals().thenApply(response::addAllReceiverIncarnations);
             case LIST_EXCESS_RETURNS ->
-                CompletableFuture.completedFuture(
-                        response.addAllExcessReturns(excessReturns.listExcessReturns(request.getListExcessReturns())));
+                excessReturns
+                        .listExcessReturns(request.getListExcessReturns())
+                        .thenApply(response.setIncarnation(excessReturns.getIncarnation())::addAllExcessReturns);
             case KIND_NOT_SET ->
                 CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
         };

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.archive.async;
 
+import com.valmere.escrow.runtime.OverloadedException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +17,6 @@ public final class TaskQueue {
         this.maxRunningCount = maxRunningCount;
     }
 
-    public int getWaitingCount() {
-        return waitingTasks.size();
-    }
-
     /** The task counts as running until its future completes. */
     public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
         CompletableFuture<Void> start = new CompletableFuture<>();
@@ -31,6 +28,14 @@ public final class TaskQueue {
         });
         startWaitingTasks();
         return result;
+    }
+
+    /** Like {@link #submit}, but fails at once if {@code maxWaitingCount} tasks wait already. */
+    public <T> CompletableFuture<T> submitUnlessFull(int maxWaitingCount, Supplier<CompletableFuture<T>> task) {
+        return waitingTasks.size() < maxWaitingCount
+                ? submit(task)
+                : CompletableFuture.failedFuture(
+                        new OverloadedException(maxWaitingCount + " archive tasks are waiting"));
     }
 
     private void startWaitingTasks() {

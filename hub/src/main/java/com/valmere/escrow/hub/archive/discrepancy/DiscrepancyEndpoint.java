@@ -8,17 +8,21 @@ import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.ExcessReturnQuery;
 import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -76,6 +80,7 @@ public final class DiscrepancyEndpoint {
         private final int limit;
         private final boolean allowsStale;
         private final List<Discrepancy> elements = new ArrayList<>();
+        private final Map<Integer, CompletableFuture<List<HistoryResponse>>> flushesByHub = new HashMap<>();
 
         Scan(int limit, boolean allowsStale) {
             this.limit = limit;
@@ -120,20 +125,44 @@ public final class DiscrepancyEndpoint {
 
         private CompletableFuture<SectionPage> readExcessReturns(int shard, long afterId, int count) {
             HistoryRequest request = HistoryRequest.newBuilder()
-                    .setListExcessReturns(
-                            ExcessReturnQuery.newBuilder().setAfterId(afterId).setLimit(count))
+                    .setListExcessReturns(ExcessReturnQuery.newBuilder()
+                            .setAfterId(afterId)
+                            .setLimit(count)
+                            .setAllowsStale(allowsStale))
                     .build();
-            return client.callAnyHub(shard, request).thenCompose(response -> {
-                List<ExcessReturn> found = response.getExcessReturnsList();
-                LongArrayList itemKeys = new LongArrayList();
-                found.forEach(excess -> itemKeys.addAll(excess.getItemKeysList()));
-                return skus.loadSkus(itemKeys)
-                        .thenApply(skuOfKey -> new SectionPage(
-                                found.stream()
-                                        .map(excess -> Discrepancy.Excess.of(excess, skuOfKey))
-                                        .toList(),
-                                found.size() == count ? found.getLast().getId() : null));
-            });
+            return (allowsStale ? client.callAnyHub(shard, request) : callFlushedHub(shard, request))
+                    .thenCompose(response -> {
+                        List<ExcessReturn> found = response.getExcessReturnsList();
+                        LongArrayList itemKeys = new LongArrayList();
+                        found.forEach(excess -> itemKeys.addAll(excess.getItemKeysList()));
+                        return skus.loadSkus(itemKeys)
+                                .thenApply(skuOfKey -> new SectionPage(
+                                        found.stream()
+                                                .map(excess -> Discrepancy.Excess.of(excess, skuOfKey))
+                                                .toList(),
+                                        found.size() == count ? found.getLast().getId() : null));
+                    });
+        }
+
+        /** Asks a hub whose nodes have all flushed their reversals since this scan began. */
+        private CompletableFuture<HistoryResponse> callFlushedHub(int shard, HistoryRequest request) {
+            return client.tryWholeHubs(hub -> flushesByHub
+                    .computeIfAbsent(hub, this::flushReversals)
+                    .thenCompose(flushes -> client.callHub(hub, shard, request).thenApply(response -> {
+                        if (flushes.stream()
+                                .anyMatch(flush ->
+                                        flush.getReceiverIncarnations(shard - 1) != response.getIncarnation())) {
+                            throw new UnavailableException("a node of hub " + hub + " restarted during the read");
+                        }
+                        return response;
+                    })));
+        }
+
+        private CompletableFuture<List<HistoryResponse>> flushReversals(int hub) {
+            HistoryRequest request =
+                    HistoryRequest.newBuilder().setFlushReversals(true).build();
+            return Futures.awaitAll(
+                    IntStream.rangeClosed(1, shardCount).mapToObj(shard -> client.callHub(hub, shard, request)));
         }
 
         private CompletableFuture<SectionPage> readParkedPoints(int shard, long after, int count) {

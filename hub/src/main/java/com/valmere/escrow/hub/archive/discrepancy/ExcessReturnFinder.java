@@ -37,14 +37,14 @@ public final class ExcessReturnFinder {
     private static final long ROUND_INTERVAL_MS = 1_000;
     /** About 100 MB. An older sale without an excess is forgotten, so its later returns are checked on their own. */
     private static final int MAX_ORIGINAL_COUNT = 250_000;
-    /** A return can reach the archive a little before its original does. */
-    private static final long MISSING_ORIGINAL_DELAY_MS = 10_000;
+
+    private static final int MAX_WAITING_READ_COUNT = 64;
 
     /** The originals of one store that await a comparison. */
     private static final class Backlog {
         final Set<Identity> changed = new LinkedHashSet<>();
-        /** When each original that is not in the archive through {@link #searchedPosition} was first missed. */
-        final Map<Identity, Long> missedAtMs = new LinkedHashMap<>();
+        /** The originals that are not in the archive through {@link #searchedPosition}. */
+        final Set<Identity> missing = new LinkedHashSet<>();
 
         long searchedPosition;
     }
@@ -52,6 +52,7 @@ public final class ExcessReturnFinder {
     private final NodeContext context;
     private final ArchiveStorage storage;
     private final long incarnation;
+    private final TaskQueue rounds = new TaskQueue(1);
     private final SequencedMap<OriginalSale, List<Reversal>> reversalsByOriginal = new LinkedHashMap<>();
     private final SequencedMap<Integer, Backlog> backlogByStore = new LinkedHashMap<>();
     private final Long2ObjectSortedMap<ExcessReturn> excessById = new Long2ObjectAVLTreeMap<>();
@@ -63,11 +64,16 @@ public final class ExcessReturnFinder {
     }
 
     public void start() {
-        Futures.repeatThrottled(context.loop(), ROUND_INTERVAL_MS, this::runRound);
+        Futures.repeatThrottled(context.loop(), ROUND_INTERVAL_MS, () -> rounds.submit(this::runRound));
     }
 
-    /** Ignores a reversal that it has already. Returns a value that changes when this node restarts. */
-    public long addReversals(List<Reversal> batch) {
+    /** Returns a value that changes when this node restarts, and so forgets its reversals. */
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    /** Ignores a reversal that it has already. */
+    public void addReversals(List<Reversal> batch) {
         for (Reversal reversal : batch) {
             OriginalSale original = getOriginal(reversal);
             List<Reversal> reversals = reversalsByOriginal.computeIfAbsent(original, this::listExcessReversals);
@@ -85,13 +91,15 @@ public final class ExcessReturnFinder {
                 reversalsByOriginal.pollFirstEntry();
             }
         }
-        return incarnation;
     }
 
-    public List<ExcessReturn> listExcessReturns(ExcessReturnQuery query) {
-        return excessById.tailMap(query.getAfterId() + 1).values().stream()
+    public CompletableFuture<List<ExcessReturn>> listExcessReturns(ExcessReturnQuery query) {
+        CompletableFuture<Boolean> round = query.getAllowsStale()
+                ? CompletableFuture.completedFuture(false)
+                : rounds.submitUnlessFull(MAX_WAITING_READ_COUNT, this::runRound);
+        return round.thenApply(_ -> excessById.tailMap(query.getAfterId() + 1).values().stream()
                 .limit(query.getLimit())
-                .toList();
+                .toList());
     }
 
     private List<Reversal> listExcessReversals(OriginalSale original) {
@@ -102,7 +110,7 @@ public final class ExcessReturnFinder {
 
     /** Takes the stores one after another, so that the check uses one background thread at most. */
     private CompletableFuture<Boolean> runRound() {
-        backlogByStore.values().removeIf(backlog -> backlog.changed.isEmpty() && backlog.missedAtMs.isEmpty());
+        backlogByStore.values().removeIf(backlog -> backlog.changed.isEmpty() && backlog.missing.isEmpty());
         TaskQueue checks = new TaskQueue(1);
         return Futures.awaitAll(List.copyOf(backlogByStore.keySet()).stream()
                         .map(store -> checks.submit(() -> checkStore(store))))
@@ -112,7 +120,7 @@ public final class ExcessReturnFinder {
     private CompletableFuture<Void> checkStore(int store) {
         Backlog backlog = Objects.requireNonNull(backlogByStore.get(store));
         Set<Identity> changed = new LinkedHashSet<>(backlog.changed);
-        Set<Identity> missed = new LinkedHashSet<>(backlog.missedAtMs.keySet());
+        Set<Identity> missed = new LinkedHashSet<>(backlog.missing);
         backlog.changed.clear();
         long position = storage.getPosition(store);
         List<Extent> allExtents = changed.isEmpty() ? List.of() : storage.getExtents(store, 0, position);
@@ -123,16 +131,18 @@ public final class ExcessReturnFinder {
                     found.putAll(findOriginals(newExtents, missed));
                     return found;
                 })
-                .handle((found, failure) -> {
-                    if (failure != null) {
-                        backlog.changed.addAll(changed);
-                        return null;
-                    }
+                .whenComplete((_, failure) -> backlog.changed.addAll(failure == null ? Set.of() : changed))
+                .thenAccept(found -> {
                     backlog.searchedPosition = position;
-                    missed.addAll(changed);
-                    missed.forEach(
-                            identity -> checkOriginal(new OriginalSale(store, identity), found.get(identity), backlog));
-                    return null;
+                    backlog.missing.addAll(changed);
+                    // A sale that is missing from a pruned history may have been pruned.
+                    boolean isPruned = storage.getCheckpointPosition(store) > 0;
+                    for (Identity identity : List.copyOf(backlog.missing)) {
+                        if (found.containsKey(identity) || (changed.contains(identity) && !isPruned)) {
+                            checkOriginal(new OriginalSale(store, identity), found.get(identity));
+                        }
+                    }
+                    backlog.missing.removeAll(found.keySet());
                 });
     }
 
@@ -145,20 +155,8 @@ public final class ExcessReturnFinder {
         return found;
     }
 
-    private void checkOriginal(OriginalSale original, @Nullable Operation operation, Backlog backlog) {
+    private void checkOriginal(OriginalSale original, @Nullable Operation operation) {
         List<Reversal> reversals = reversalsByOriginal.getOrDefault(original, listExcessReversals(original));
-        long nowMs = context.loop().getMonotonicTimeMs();
-        if (operation == null && storage.getCheckpointPosition(original.store()) > 0) {
-            // The sale may have been pruned.
-            backlog.missedAtMs.remove(original.identity());
-            return;
-        }
-        if (operation != null || reversals.isEmpty()) {
-            backlog.missedAtMs.remove(original.identity());
-        } else if (nowMs - backlog.missedAtMs.computeIfAbsent(original.identity(), _ -> nowMs)
-                < MISSING_ORIGINAL_DELAY_MS) {
-            return;
-        }
         ExcessReturn excess =
                 computeExcess(computeId(original), operation instanceof Operation.Sale sale ? sale : null, reversals);
         if (excess.getItemKeysCount() > 0 || excess.getPoints() > 0) {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.archive.discrepancy;
 
 import com.valmere.escrow.hub.archive.async.Futures;
+import com.valmere.escrow.hub.archive.async.TaskQueue;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class ReversalScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReversalScanner.class);
     private static final long ROUND_INTERVAL_MS = 2_000;
+    private static final int MAX_WAITING_FLUSH_COUNT = 64;
     private static final long SEND_TIMEOUT_MS = 5_000;
     /** Ends a round at the next block, which keeps a message below the network's limit. */
     private static final int MAX_ROUND_SIZE_BYTES = 256 << 10;
@@ -47,19 +49,36 @@ public final class ReversalScanner {
     private final NodeContext context;
     private final ArchiveStorage storage;
     private final HistoryClient client;
+    private final MergedHistoryBarrier barrier;
+    private final TaskQueue rounds = new TaskQueue(1);
     private final Int2LongOpenHashMap scannedPositionByStore = new Int2LongOpenHashMap();
     private List<Long> finderIncarnations = List.of();
 
-    public ReversalScanner(NodeContext context, ArchiveStorage storage, HistoryClient client) {
+    public ReversalScanner(
+            NodeContext context, ArchiveStorage storage, HistoryClient client, MergedHistoryBarrier barrier) {
+        this.barrier = barrier;
         this.context = context;
         this.storage = storage;
         this.client = client;
     }
 
     public void start() {
-        Futures.repeatThrottled(context.loop(), ROUND_INTERVAL_MS, this::runRound);
+        Futures.repeatThrottled(context.loop(), ROUND_INTERVAL_MS, () -> rounds.submit(this::runRound));
     }
 
+    /** Delivers every reversal that the ledger has merged, and returns the incarnations of the nodes that have them. */
+    public CompletableFuture<List<Long>> flushReversals() {
+        return barrier.awaitMergedHistory()
+                .thenCompose(_ -> rounds.submitUnlessFull(MAX_WAITING_FLUSH_COUNT, this::runRemainingRounds));
+    }
+
+    private CompletableFuture<List<Long>> runRemainingRounds() {
+        return runRound()
+                .thenCompose(hasMore ->
+                        hasMore ? runRemainingRounds() : CompletableFuture.completedFuture(finderIncarnations));
+    }
+
+    /** Returns whether some of the archive is left to scan. */
     private CompletableFuture<Boolean> runRound() {
         Int2LongOpenHashMap startByStore = scannedPositionByStore.clone();
         List<Extent> extents = new ArrayList<>();
@@ -69,13 +88,13 @@ public final class ReversalScanner {
         return context.loop()
                 .runInBackground(() -> scanExtents(extents, startByStore))
                 .thenCompose(round -> sendReversals(round.reversals()).thenApply(incarnations -> {
-                    if (!finderIncarnations.isEmpty() && !finderIncarnations.equals(incarnations)) {
-                        scannedPositionByStore.clear();
-                    } else {
-                        round.progress().forEach(done -> scannedPositionByStore.put(done.store(), done.position()));
-                    }
+                    boolean hasRestarted = !finderIncarnations.isEmpty() && !finderIncarnations.equals(incarnations);
                     finderIncarnations = incarnations;
-                    return round.hasMore();
+                    round.progress().forEach(done -> scannedPositionByStore.put(done.store(), done.position()));
+                    if (hasRestarted) {
+                        scannedPositionByStore.clear();
+                    }
+                    return hasRestarted || round.hasMore();
                 }));
     }
 

@@ -20,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Reaches the archive nodes from any hub node. Confined to the event loop. */
@@ -104,15 +106,33 @@ public final class HistoryClient {
     }
 
     public CompletableFuture<HistoryResponse> callAnyHub(int shard, HistoryRequest request) {
-        List<NodeId> nodes = NodeId.ofHub(1, shard).getGroupMembers().stream()
-                .sorted(Comparator.comparing(this::isSuspected)
-                        .thenComparing(node -> node.replica() != context.id().replica()))
+        return tryHubs(hub -> isSuspected(NodeId.ofHub(hub, shard)), hub -> callHub(hub, shard, request));
+    }
+
+    /** Runs {@code attempt}, which needs all nodes of a hub, at one hub after another until it succeeds. */
+    public <T> CompletableFuture<T> tryWholeHubs(IntFunction<CompletableFuture<T>> attempt) {
+        return tryHubs(
+                hub -> IntStream.rangeClosed(1, context.shardCount())
+                        .anyMatch(shard -> isSuspected(NodeId.ofHub(hub, shard))),
+                attempt);
+    }
+
+    public CompletableFuture<HistoryResponse> callHub(int hub, int shard, HistoryRequest request) {
+        return callNode(NodeId.ofHub(hub, shard), request, READ_TIMEOUT_MS);
+    }
+
+    /** Starts with this node's hub, and ends with the suspected ones. */
+    private <T> CompletableFuture<T> tryHubs(IntPredicate isSuspected, IntFunction<CompletableFuture<T>> attempt) {
+        List<Integer> hubs = IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(isSuspected::test)
+                        .thenComparing(hub -> hub != context.id().replica()))
                 .toList();
-        CompletableFuture<HistoryResponse> response = callNode(nodes.getFirst(), request, READ_TIMEOUT_MS);
-        for (NodeId node : nodes.subList(1, nodes.size())) {
-            response = response.exceptionallyCompose(_ -> callNode(node, request, READ_TIMEOUT_MS));
+        CompletableFuture<T> result = attempt.apply(hubs.getFirst());
+        for (int hub : hubs.subList(1, hubs.size())) {
+            result = result.exceptionallyCompose(_ -> attempt.apply(hub));
         }
-        return response;
+        return result;
     }
 
     private CompletableFuture<HistoryResponse> callNode(NodeId node, HistoryRequest request, long timeoutMs) {

@@ -168,7 +168,7 @@ public final class ArchiveReplicator {
     /** Returns a block that starts exactly at {@code afterPosition}: the rest of a file, or the merged tail. */
     private CompletableFuture<Block> getBlock(int store, long afterPosition) {
         List<Extent> next = storage.getExtents(store, afterPosition, afterPosition + 1);
-        if (next.isEmpty() || reads.getWaitingCount() >= MAX_WAITING_READS) {
+        if (next.isEmpty()) {
             return CompletableFuture.failedFuture(new UnavailableException(
                     context.id() + " serves no block of store " + store + " after " + afterPosition));
         }
@@ -177,7 +177,8 @@ public final class ArchiveReplicator {
         if (tailBlock != null && extents.size() == 1 && tailBlock.getAfterPosition() == afterPosition) {
             return CompletableFuture.completedFuture(tailBlock);
         }
-        return reads.submit(() -> context.loop().runInBackground(() -> readFirstBlock(extents, afterPosition)));
+        return reads.submitUnlessFull(
+                MAX_WAITING_READS, () -> context.loop().runInBackground(() -> readFirstBlock(extents, afterPosition)));
     }
 
     private Block readFirstBlock(List<Extent> extents, long afterPosition) throws IOException {
