@@ -88,6 +88,27 @@ class ArchiveReplicationTest {
         assertThat(maxQueueDelayMs[0]).isLessThan(300);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1_100, 5_000})
+    void fillsALinkThatBecomesSlowDuringOrAfterATransfer(long fastDurationMs) {
+        cluster.getLog(1).appendEvents(200_000);
+        cluster.simulator.runFor(fastDurationMs);
+        getNetwork()
+                .setConditions(
+                        (sender, recipient) -> isStoreLink(sender, recipient) ? SLOW_LINK : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(1_000_000);
+        cluster.simulator.runFor(25_000);
+        long[] sentBytes = {0};
+        getNetwork().addFilter((sender, _, _, payload) -> {
+            sentBytes[0] += sender.role() == NodeId.Role.STORE ? payload.size() : 0;
+            return true;
+        });
+
+        cluster.simulator.runFor(10_000);
+
+        assertThat(sentBytes[0] / 10).isGreaterThan(375_000 * 9 / 10);
+    }
+
     @Test
     void finishesOverALinkThatIsNeverUpLongEnoughForOneBlock() {
         getNetwork()

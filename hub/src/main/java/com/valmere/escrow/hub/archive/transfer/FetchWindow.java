@@ -28,6 +28,7 @@ final class FetchWindow {
     /** Below this, scheduling delays of a busy machine would be mistaken for a queue. */
     private static final long MIN_TARGET_QUEUE_DELAY_MS = 40;
 
+    private static final long IDLE_TIMEOUT_MS = 500;
     private static final long BASE_TIMEOUT_MS = 3_000;
 
     private record Request(Fetch fetch, int expectedSizeBytes, CompletableFuture<Chunk> result) {}
@@ -43,6 +44,7 @@ final class FetchWindow {
     private long inFlightBytes;
     private long minRoundTripMs = Long.MAX_VALUE;
     private long lastRoundTripMs;
+    private long lastResponseTimeMs;
     /** The window doubles each round trip, until a queue forms. */
     private boolean isSlowStart = true;
 
@@ -54,6 +56,10 @@ final class FetchWindow {
 
     /** Queues {@code fetch}. Cancelling the result before it is sent withdraws it. */
     CompletableFuture<Chunk> fetchChunk(Fetch fetch, int expectedSizeBytes) {
+        // The link may have changed since it was last measured, as when a store moves to its backup link.
+        if (inFlightBytes == 0 && loop.getMonotonicTimeMs() - lastResponseTimeMs >= IDLE_TIMEOUT_MS) {
+            restartMeasurement(INITIAL_WINDOW_BYTES);
+        }
         Request request = new Request(fetch, expectedSizeBytes, new CompletableFuture<>());
         (fetch.getOffset() == 0 ? firstChunkRequests : otherRequests).add(request);
         sendRequests();
@@ -96,8 +102,11 @@ final class FetchWindow {
 
     /** The link delivered {@code flightSizeBytes} within {@code roundTripMs}. */
     private void adjustWindow(int sizeBytes, long flightSizeBytes, long roundTripMs) {
+        lastResponseTimeMs = loop.getMonotonicTimeMs();
         lastRoundTripMs = Math.max(1, roundTripMs);
-        minRoundTripMs = Math.min(minRoundTripMs, lastRoundTripMs);
+        // The smallest window builds no queue to speak of, so any delay that remains is the link's own.
+        boolean isUnqueued = windowBytes == MIN_WINDOW_BYTES && flightSizeBytes < MIN_WINDOW_BYTES + sizeBytes;
+        minRoundTripMs = isUnqueued ? lastRoundTripMs : Math.min(minRoundTripMs, lastRoundTripMs);
         long targetRoundTripMs = minRoundTripMs + Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
         long idealBytes = flightSizeBytes * targetRoundTripMs / lastRoundTripMs;
         isSlowStart &= lastRoundTripMs <= (minRoundTripMs + targetRoundTripMs) / 2;
@@ -112,11 +121,15 @@ final class FetchWindow {
         }
     }
 
-    /** The node is down or cut off, so the queued requests fail now and their blocks can come from another node. */
-    private void resetAfterTimeout() {
-        windowBytes = MIN_WINDOW_BYTES;
+    private void restartMeasurement(long initialWindowBytes) {
+        windowBytes = initialWindowBytes;
         minRoundTripMs = Long.MAX_VALUE;
         isSlowStart = true;
+    }
+
+    /** The node is down or cut off, so the queued requests fail now and their blocks can come from another node. */
+    private void resetAfterTimeout() {
+        restartMeasurement(MIN_WINDOW_BYTES);
         List<Request> queuedRequests = new ArrayList<>(firstChunkRequests);
         queuedRequests.addAll(otherRequests);
         firstChunkRequests.clear();
