@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import com.valmere.escrow.hub.HubNode;
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
@@ -11,6 +12,7 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.store.StoreSettings;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -85,6 +87,14 @@ public final class SimulatedCluster {
             nodes.put(id, node);
         } catch (RuntimeException e) {
             context.loop().halt("the node cannot start", e);
+        }
+    }
+
+    /** Formats the empty disks of {@code ids} as founding members of their Raft groups, and starts the nodes. */
+    public void startNewNodes(List<NodeId> ids) throws IOException {
+        for (NodeId id : ids) {
+            RaftReplicaFactory.formatDisk(simulator.getHost(id).getDisk(), id);
+            startNode(id);
         }
     }
 

@@ -11,6 +11,7 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -57,7 +58,7 @@ class ArchiveChainTest {
                 3,
                 context -> new RaftReplicaFactory(
                         context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : RaftSettings.STORE));
-        startNewNodes(cluster.getNodeIds());
+        cluster.startNewNodes(cluster.getNodeIds());
         for (String sku : List.of("apple", "bread", "cheese")) {
             callHub(
                     "POST",
@@ -69,6 +70,16 @@ class ArchiveChainTest {
                 "/v1/imports/accounts",
                 Map.of("rows", List.of(Map.of("account", ACCOUNT, "points", 1_000, "home_store", 1))));
         simulator.runFor(5_000);
+    }
+
+    @Test
+    void lateDuplicatesOfAuditStepsHaltNoNode() {
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(1)));
+        simulator.getNetwork().setConditions(new LinkConditions(100, 100, 125_000_000, 0, 1, 0, 3_000));
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(runAudit("").findValuesAsString("difference_count")).containsOnly("0");
+            simulator.runFor(SETTLE_TIME_MS);
+        }
     }
 
     @Test
@@ -284,7 +295,7 @@ class ArchiveChainTest {
                 .isEqualTo(409);
         destroyStore(1);
 
-        startNewNodes(ApiClient.getStoreNodes(1));
+        cluster.startNewNodes(ApiClient.getStoreNodes(1));
         List<Answer> answers = new ArrayList<>();
         client.send(createWrite(1, "/v1/deliveries", Map.of("lines", createLines(1))), answers::add);
         simulator.runFor(SETTLE_TIME_MS);
@@ -389,7 +400,7 @@ class ArchiveChainTest {
             callHub("POST", "/v1/stores/" + store + "/rebuild", null);
         }
         for (int store : stores) {
-            startNewNodes(ApiClient.getStoreNodes(store));
+            cluster.startNewNodes(ApiClient.getStoreNodes(store));
         }
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(callHub("GET", "/v1/stores", null).findValuesAsString("mode"))
@@ -401,13 +412,6 @@ class ArchiveChainTest {
             host.crash();
             host.wipeDisk();
         });
-    }
-
-    private void startNewNodes(List<NodeId> nodes) throws IOException {
-        for (NodeId node : nodes) {
-            RaftReplicaFactory.formatDisk(simulator.getHost(node).getDisk(), node);
-            cluster.startNode(node);
-        }
     }
 
     /** Returns once store 1 is partitioned, although its history still reaches the archive. */

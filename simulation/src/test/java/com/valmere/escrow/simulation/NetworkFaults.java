@@ -11,6 +11,8 @@ import java.util.random.RandomGenerator;
 
 /** Faults of links. Each method starts one at a node, and returns the action that ends it. */
 final class NetworkFaults {
+    static final long MAX_MESSAGE_DELAY_MS = 12_000;
+
     private final Simulator simulator;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
@@ -92,7 +94,8 @@ final class NetworkFaults {
         network.setConditions((sender, recipient) -> {
             LinkConditions link = SimulatedCluster.getDefaultConditions(sender, recipient);
             return isSource.test(sender) && !isSource.test(recipient)
-                    ? new LinkConditions(link.latencyUs(), link.jitterUs(), link.bytesPerSecond(), 0, 1, 1, 12_000)
+                    ? new LinkConditions(
+                            link.latencyUs(), link.jitterUs(), link.bytesPerSecond(), 0, 1, 1, MAX_MESSAGE_DELAY_MS)
                     : link;
         });
         return () -> network.setConditions(SimulatedCluster::getDefaultConditions);

@@ -5,7 +5,6 @@ import static com.valmere.escrow.simulation.model.Promise.S3;
 
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.outbox.Receiver;
-import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulation.model.Key;
@@ -91,7 +90,7 @@ public final class SeededRun {
 
     private void runAllPhases() throws IOException {
         trace(plan.toString());
-        formatAndStartNodes(cluster.getNodeIds());
+        cluster.startNewNodes(cluster.getNodeIds());
         operator.sendInitialRequests();
         simulator.runUntil(() -> client.getOpenRequests().isEmpty());
         operator.awaitPropagation();
@@ -105,13 +104,6 @@ public final class SeededRun {
         }
         runRound();
         sellEverything();
-    }
-
-    private void formatAndStartNodes(List<NodeId> nodes) throws IOException {
-        for (NodeId id : nodes) {
-            RaftReplicaFactory.formatDisk(simulator.getHost(id).getDisk(), id);
-            cluster.startNode(id);
-        }
     }
 
     private void runRound() {
@@ -149,7 +141,7 @@ public final class SeededRun {
             nodeFaults.destroyStore(plan.storeCount());
             simulator.runFor(3 * plan.timeouts().sessionTimeoutMs());
             operator.awaitRebuild(plan.storeCount());
-            formatAndStartNodes(ApiClient.getStoreNodes(plan.storeCount()));
+            cluster.startNewNodes(ApiClient.getStoreNodes(plan.storeCount()));
         }
     }
 
@@ -170,6 +162,8 @@ public final class SeededRun {
 
     /** Checks that nothing is stranded: one store can spend each key's whole balance, and then no store can spend more. */
     private void sellEverything() {
+        // A delayed attempt to block an item could otherwise take effect after the unblocking below.
+        simulator.runFor(NetworkFaults.MAX_MESSAGE_DELAY_MS);
         Map<Key, Long> balances = convergence.computeBalances();
         balances.keySet().stream()
                 .filter(key -> key.kind() == Key.Kind.ITEM)

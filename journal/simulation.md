@@ -1,0 +1,62 @@
+# The whole-chain simulation
+
+## Problem
+
+The promises must hold under combinations of faults that a test on real processes reaches about once a
+day, and a failure there does not replay.
+
+## Design
+
+- **Simulate below the node, not below the state machine.** The fake is `NodeContext`, so Raft, the log
+  store, the rejoin gate, the gateway and the HTTP handlers all run. Every bug below was outside the two state
+  machines' escrow logic, and a simulation of those alone would have found none of them.
+- **Exact balances, checked late.** While a till has no answer, the model cannot know the true balance. It
+  records the shard's state after every command, and checks each against the outcomes once all are known.
+  Oversell is checked at once, against a bound that counts unanswered credits and ignores unanswered debits.
+- **Power fails between two disk operations.** A background task runs atomically in virtual time, so a power
+  loss between events would never fall between a write and its sync. The disk counts operations instead.
+- **Planted bugs are bytecode prologues**, added by a test class loader, so production code has no switches.
+
+## What it found
+
+| Bug | How often | Fix |
+|---|---|---|
+| A late duplicate of an audit's first step reopened a closed session, and a later step halted the hub node. The same hole could have compared a newer ledger with older sums. | 1 of 700 seeds | A step runs only if its session has the earlier steps, at the same cut. |
+| On a full disk, a lookup flushed the event log's buffer, failed, and left it flipped. Later records went to the wrong offset. | 1 of 2,000 | A failed write leaves the buffer as it was. |
+| A refactoring dropped the rule that a store refuses writes until it has connected once. A rebuilt store then reused positions, or halted. | 13 of 160, within ten minutes of the commit | The rule is back, with a test. |
+| `bench flap` called an endpoint that did not exist. | First run | Added. |
+
+One failure in 2,500 was the test's. It unblocked an item 7 s after the faults ended, and a delayed attempt of
+an earlier request blocked it again. A `PUT` has no idempotency key, so an attempt with an unknown outcome can
+take effect after a later one. The run now waits out the longest message delay first, and docs/hub-api.md
+states the limit.
+
+## Wrong guesses
+
+- **That the first seeds would fail.** The first 4,300 passed, which said little. A coverage report of 150
+  seeds listed what never ran: audits, retirement, rebuilds, expiry of outcomes, reads, and corruption of the
+  event log. The first three bugs above came only after those were added.
+- **That removing the state machine's epoch check removes the fence.** No seed of 40 noticed, because the
+  store's link drops a reply of another epoch before it becomes a command. With both checks removed, 19 of 50 do.
+- **That faults should hit all nodes alike.** Half of a small chain's nodes are hubs, so a uniform draw kept the
+  ledger down for much of a run. Three faults in four now hit a store, and half aim at a leader. With that and
+  more faults and requests, the missing oversell limit showed in 13 of 100 seeds, up from 2 of 40.
+- **That the model would dominate the cost.** It is about 15% of the profile, which is otherwise flat. A seed
+  takes 1 to 4 s of one core on a shared machine. For 12 seeds on two threads, turning the optimizing
+  compiler off cut CPU time from 85 s to 50 s, so the test command does.
+
+## Scale
+
+At 1,800 stores, three nodes each would spend most events on heartbeats, so the benchmarks give each store one
+node without Raft. A flash-sale round then takes about 70 s of one core. The full catalog does not fit: each
+store keeps its own, in one heap.
+
+The catalog's size matters to `long-cut`. Shares of lines falsely refused, one run each:
+
+| Catalog | Allocation policy | Static even split |
+|---|---|---|
+| 2,000 items, 0.1 sales/s a store | 0.0055% | 0.0051% |
+| 20,000 items, 0.33 sales/s | 0.095% | 0.019% |
+| The same, after slow sellers got a margin and imported items a larger first share | 0.0053% | 0.020% |
+
+The second row met the 0.1% goal and still lost to the even split by five times.
