@@ -201,7 +201,8 @@ public final class Consensus {
 
     private void handleMessage(NodeId sender, RaftEnvelope envelope, RaftMessage message) {
         boolean isCampaign = envelope.hasPreVoteRequest() || envelope.hasVoteRequest();
-        if (isCampaign && !isElected() && failureDetector.isLeaderSuspected()) {
+        boolean isLeaderSuspected = isCampaign && !isElected() && failureDetector.isLeaderSuspected();
+if (isLeaderSuspected) {
             clock.skipLeaderTimeout();
         }
         if (envelope.hasAppend() && envelope.getTerm() >= log.getTerm()) {
@@ -212,7 +213,10 @@ public final class Consensus {
             // MicroRaft ignores this term. The node with the longer log could then never reach the other's term.
             node.toFollower(envelope.getTerm());
             node.runPreVote();
-        } else if (envelope.getTerm() == log.getTerm()) {
+        } else if (isLeaderSuspected && envelope.hasPreVoteRequest() && envelope.getPreVoteRequest().getLastIndex() < log.getLastIndex()) {
+// The other follower has given up on the leader, but cannot win.
+startCampaign();
+} else if (envelope.getTerm() == log.getTerm()) {
             handleMessageOfCurrentTerm(sender, envelope);
         }
     }

@@ -37,7 +37,7 @@ final class FailureDetector {
         this.executor = executor;
         this.onTimeout = onTimeout;
         // A JVM that has just started is slow before any delay has been measured.
-        recordDelay(settings.leaderTimeoutMs());
+        recordDelay(settings.leaderTimeoutMs() / 2);
         restartTimeout();
     }
 
@@ -69,9 +69,9 @@ final class FailureDetector {
         }
     }
 
-    /** Returns whether to support another's campaign. That is a little sooner than this node starts its own. */
+    /** Returns whether to support the other follower's campaign, so that the shorter of their timeouts decides. */
     boolean isLeaderSuspected() {
-        return isDisconnected || loop.getMonotonicTimeMs() - lastContactTimeMs >= getTimeoutMs() * 3 / 4;
+        return isDisconnected || loop.getMonotonicTimeMs() - lastContactTimeMs >= settings.leaderTimeoutMs() * 3 / 4;
     }
 
     private void scheduleCheck() {
@@ -103,7 +103,7 @@ final class FailureDetector {
         return isFirst ? 0 : settings.leaderTimeoutMs() / 6;
     }
 
-    private long getTimeoutMs() {
+    private long getTimeoutMs() { 
         long timeoutMs = settings.heartbeatIntervalMs() + (long) (DELAY_SAFETY_FACTOR * getRecentDelayMs());
         return Math.clamp(timeoutMs, settings.leaderTimeoutMs(), settings.getMaxLeaderTimeoutMs());
     }
