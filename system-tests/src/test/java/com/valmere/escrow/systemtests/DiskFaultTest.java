@@ -82,16 +82,18 @@ class DiskFaultTest {
     void leadersRecoverFromAPauseAFullDiskAndADamagedLog() throws IOException {
         List<NodeId> paused = getLeaders();
         String otherSku = chain.createItem(1_000);
-pauseNodes(paused);
-List<NodeId> successors = getLeaders();
-assertThat(successors).doesNotContainAnyElementsOf(paused);
-// The load's tills may be waiting for the paused node, so another till shows that the store sells.
-new Till(chain.getClient().createNodeClient(successors.getFirst()), otherSku).sellItem(otherSku, 1).requireSuccess();
+        pauseNodes(paused);
+        List<NodeId> successors = getLeaders();
+        assertThat(successors).doesNotContainAnyElementsOf(paused);
+        // The load's tills may be waiting for the paused node, so another till shows that the store sells.
+        new Till(chain.getClient().createNodeClient(successors.getFirst()), otherSku)
+                .sellItem(otherSku, 1)
+                .requireSuccess();
         for (NodeId node : paused) {
             cluster.resumeNode(node);
         }
         faults.waitUntilReady(paused);
-waitForProgress();
+        waitForProgress();
 
         List<NodeId> halted = getLeaders();
         for (NodeId node : halted) {

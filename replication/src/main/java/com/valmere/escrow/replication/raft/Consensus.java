@@ -202,7 +202,7 @@ public final class Consensus {
     private void handleMessage(NodeId sender, RaftEnvelope envelope, RaftMessage message) {
         boolean isCampaign = envelope.hasPreVoteRequest() || envelope.hasVoteRequest();
         boolean isLeaderSuspected = isCampaign && !isElected() && failureDetector.isLeaderSuspected();
-if (isLeaderSuspected) {
+        if (isLeaderSuspected) {
             clock.skipLeaderTimeout();
         }
         if (envelope.hasAppend() && envelope.getTerm() >= log.getTerm()) {
@@ -213,10 +213,12 @@ if (isLeaderSuspected) {
             // MicroRaft ignores this term. The node with the longer log could then never reach the other's term.
             node.toFollower(envelope.getTerm());
             node.runPreVote();
-        } else if (isLeaderSuspected && envelope.hasPreVoteRequest() && envelope.getPreVoteRequest().getLastIndex() < log.getLastIndex()) {
-// The other follower has given up on the leader, but cannot win.
-startCampaign();
-} else if (envelope.getTerm() == log.getTerm()) {
+        } else if (isLeaderSuspected
+                && envelope.hasPreVoteRequest()
+                && envelope.getPreVoteRequest().getLastIndex() < log.getLastIndex()) {
+            // The other follower has given up on the leader, but cannot win.
+            startCampaign();
+        } else if (envelope.getTerm() == log.getTerm()) {
             handleMessageOfCurrentTerm(sender, envelope);
         }
     }

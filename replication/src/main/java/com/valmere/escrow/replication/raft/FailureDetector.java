@@ -103,7 +103,7 @@ final class FailureDetector {
         return isFirst ? 0 : settings.leaderTimeoutMs() / 6;
     }
 
-    private long getTimeoutMs() { 
+    private long getTimeoutMs() {
         long timeoutMs = settings.heartbeatIntervalMs() + (long) (DELAY_SAFETY_FACTOR * getRecentDelayMs());
         return Math.clamp(timeoutMs, settings.leaderTimeoutMs(), settings.getMaxLeaderTimeoutMs());
     }

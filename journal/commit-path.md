@@ -1,0 +1,63 @@
+# The commit path
+
+All figures are from a shared 32-core virtual machine at a load average of 45 to 100. Variants of one table ran side by side unless
+it says otherwise, so they can be compared with each other, but not with a quiet machine.
+
+## Roofline
+
+A commit needs one write and fsync on two nodes, in parallel, and one round trip. Here a write and `fdatasync` into preallocated
+space took 1.0 ms at the median, 6 ms at p99, and 0.19 to 0.24 ms of CPU.
+
+| Per commit at 33/s | Least | Now, by `strace` |
+|---|---|---|
+| Follower | poll, read, write, fsync, send | those five, and one more `write` |
+| Leader | write, fsync, 2 sends, 2 reads, polls | those; in the background also 2 thread wake-ups |
+
+At saturation 256 tills share one fsync, so the limit is 256 per 1.0 ms. The module alone (three processes, TLS, 200-byte commands,
+an empty state machine, one run) reached:
+
+| | Rate | p50, ms | p99, ms | CPU per command, three nodes |
+|---|---|---|---|---|
+| Open loop | 33/s | 1.7 | 9.2 | 1.7 ms |
+| 256 clients | 104,000/s | 1.8 | 10.1 | 8 µs |
+
+So replication does not limit a store at 60,000 sales a second. At 33/s it spends 1.1 ms beyond its three fsyncs. The profile of
+that is flat: the kernel has a quarter, and no Java package has over 6%, which suggests cold caches at each wake-up. The lever is the
+number of wake-ups.
+
+## At the real rate
+
+A real store, 1,500 sales of 10 lines at 33/s after 3,000 to warm up. CPU and wake-ups are of all three nodes, without the compiler threads.
+
+| Change, alone | Idle CPU, ms/s | Idle wake-ups/s | CPU a sale, ms | Wake-ups a sale | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| None | 37.2 | 116 | 4.49 | 15.5 | 4.65 | 13.7 |
+| Timers move with each message; MicroRaft's resend timer is dropped | 36.3 | 105 | 4.62 | 15.2 | 4.89 | 13.4 |
+| Followers answer a heartbeat every 400 ms | 32.1 | 104 | 4.53 | 15.4 | 4.76 | 14.9 |
+| Messages leave before the previous entry is applied | 36.7 | 115 | 4.52 | 15.4 | 4.51 | 13.8 |
+| The leader syncs in the background | 38.5 | 115 | 4.73 | 18.0 | 4.62 | 13.3 |
+| The first three together | 30.8 | 91 | 4.41 | 14.9 | 4.63 | 13.0 |
+
+Only the idle gain and the cost of the background fsync exceed the noise.
+
+## At saturation
+
+`bench store --items 20000 --shards 1`, in alternating runs, before HTTP had its own threads.
+
+| Change, alone | Sales/s, two runs | p99, ms |
+|---|---|---|
+| None | 5,413; 4,612 | 83; 106 |
+| The leader syncs in the background | 5,800; 4,609 | 74; 107 |
+| Messages leave before the apply | 5,405; 4,861 | 71; 93 |
+| Both | 6,287; 5,310 | 64; 82 |
+
+Together they gain 15%. With an empty state machine, where the loop has nothing to overlap, the code without any of these changes was
+faster (116,000/s). The leader therefore syncs inline for an entry of up to 1 KiB on a fast disk, and in the background otherwise.
+
+## Tried and rejected
+
+- **`O_DSYNC`, `O_DIRECT`, or both**, to save a system call and the page cache: 236, 233 and 227 µs of CPU against 238, and the same latency.
+- **A lazy second follower**, which gets entries only with its heartbeat: 5.02 ms of CPU a sale against 5.55, but a p99 of 12.2 ms
+  against 11.2, because the commit loses its choice of follower. The wait matters more.
+
+Not tried: several appends in flight. It would save a shard up to one wide-area round trip when it is busy.
