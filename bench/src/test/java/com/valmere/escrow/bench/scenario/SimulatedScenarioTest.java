@@ -75,7 +75,7 @@ class SimulatedScenarioTest {
         DistributedPeak peak = new DistributedPeak(directory, _ -> {});
         peak.prepareChain(chain, SETTINGS, true);
         Window window = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(10));
-        peak.runGenerator(chain, SETTINGS, List.of(1, 2, 3), window, true);
+        peak.runGenerator(chain, SETTINGS, List.of(1, 2, 3), window, true, 0);
 
         Figures figures = peak.mergeResults(chain);
         assertThat(figures.getErrors().getDescriptions()).isEmpty();
@@ -83,7 +83,7 @@ class SimulatedScenarioTest {
         assertThat(figures.getValue("p99_ms")).isPositive();
 
         Window laterWindow = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(1));
-        peak.runGenerator(chain, SETTINGS, List.of(4), laterWindow, true);
+        peak.runGenerator(chain, SETTINGS, List.of(4), laterWindow, true, 0);
         assertThatThrownBy(() -> peak.mergeResults(chain)).hasMessageContaining("different runs");
 
         Files.delete(directory.resolve("load-4.v1.json.gz"));
