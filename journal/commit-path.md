@@ -10,7 +10,7 @@ space took 1.0 ms at the median, 6 ms at p99, and 0.19 to 0.24 ms of CPU.
 
 | Per commit at 33/s | Least | Now, by `strace` |
 |---|---|---|
-| Follower | poll, read, write, fsync, send | those five, and one more `write` |
+| Follower | poll, read, write, fsync, send | those five |
 | Leader | write, fsync, 2 sends, 2 reads, polls | those; in the background also 2 thread wake-ups |
 
 At saturation 256 tills share one fsync, so the limit is 256 per 1.0 ms. The module alone (three processes, TLS, 200-byte commands,
