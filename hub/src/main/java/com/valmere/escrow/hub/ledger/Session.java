@@ -166,6 +166,14 @@ final class Session implements Holder {
                 : stagedReports.getLast().getEndPosition();
     }
 
+    private int getStagedEntryCount() {
+        int count = 0;
+        for (Report report : stagedReports) {
+            count += report.getSums().getKeyDeltasCount();
+        }
+        return count;
+    }
+
     void stageReport(Report report) {
         stagedReports.add(report);
     }
@@ -191,6 +199,7 @@ final class Session implements Holder {
                 .setIsRetiring(isRetiring)
                 .setIsRetired(isRetired)
                 .setOpenClaimCount(openClaimCount)
+                .setStagedEntryCount(getStagedEntryCount())
                 .build();
     }
 

@@ -2,19 +2,32 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Keys;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
- * The few keys that need more than arithmetic: those that are overcommitted, or have a claim, a borrower, a sold-out
- * marker or a waiting adjustment. A mode change scans only these, and a command reviews only those that it touched.
+ * The keys that need more than arithmetic: those that are overcommitted, or have a claim, a borrower, a sold-out
+ * marker or a waiting adjustment. A mode change scans only those that its store may hold, and a command reviews only those that it touched.
  */
 final class WatchedKeys {
     private final EscrowTable table;
     private final LongSortedSet watchedKeys = new LongAVLTreeSet();
     private final LongSortedSet touchedKeys = new LongAVLTreeSet();
+
+    /**
+     * The watched accounts and gift cards in which each store has a cell. A storm overdraws tens of thousands of
+     * accounts, too many to scan at every mode change. Derived, so not part of a snapshot.
+     */
+    private final Int2ObjectMap<LongSet> balanceKeysByStore = new Int2ObjectOpenHashMap<>();
 
     WatchedKeys(EscrowTable table) {
         this.table = table;
@@ -45,11 +58,13 @@ final class WatchedKeys {
 
     /** Call after changing a session's mode, which affects only the keys that it holds. */
     void touchHeldBy(Session session) {
-        watchedKeys.forEach(key -> {
+        LongConsumer touchIfHeld = key -> {
             if (table.get(key).getHeld(session) > 0) {
                 touchedKeys.add(key);
             }
-        });
+        };
+        watchedKeys.subSet(0, Keys.ITEM_KEY_LIMIT).forEach(touchIfHeld);
+        getBalanceKeys(session.getStore()).forEach(touchIfHeld);
     }
 
     /** Reviews each touched key. {@code review} returns whether the key must stay watched. */
@@ -62,7 +77,26 @@ final class WatchedKeys {
                 watchedKeys.remove(key);
             }
             touchedKeys.remove(key);
+            updateStoreIndex(escrow);
         }
+    }
+
+    /** A watched key gets a new cell only in a command that reviews it. */
+    private void updateStoreIndex(Escrow escrow) {
+        if (escrow instanceof Item) {
+            return;
+        }
+        escrow.forEachCellStore(store -> {
+            if (escrow.hasFlag(Escrow.Flag.WATCHED)) {
+                getBalanceKeys(store).add(escrow.getKey());
+            } else {
+                getBalanceKeys(store).remove(escrow.getKey());
+            }
+        });
+    }
+
+    private LongSet getBalanceKeys(int store) {
+        return balanceKeysByStore.computeIfAbsent(store, _ -> new LongOpenHashSet());
     }
 
     void saveTo(LedgerImage.Builder image) {
@@ -71,5 +105,6 @@ final class WatchedKeys {
 
     void restoreFrom(LedgerImage image) {
         watchedKeys.addAll(image.getWatchedKeysList());
+        watchedKeys.forEach(key -> updateStoreIndex(table.get(key)));
     }
 }

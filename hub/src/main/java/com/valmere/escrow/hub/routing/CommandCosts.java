@@ -31,10 +31,10 @@ public final class CommandCosts {
     }
 
     public static boolean isBulk(Report report) {
-        return getCost(report) > MAX_SMALL_COST;
+        return isBulk(getCost(report));
     }
 
-    static boolean isBulk(LedgerCommand command) {
-        return getCost(command) > MAX_SMALL_COST;
+    public static boolean isBulk(int cost) {
+        return cost > MAX_SMALL_COST;
     }
 }

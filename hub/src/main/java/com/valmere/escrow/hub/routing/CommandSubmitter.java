@@ -25,7 +25,7 @@ public final class CommandSubmitter {
     /** Holds a full partial report from each of 300 stores. A decoded key takes 24 bytes. */
     private static final int MAX_QUEUED_BULK_COST = 10_000_000;
 
-    private record BulkCommand(LedgerCommand command, int cost, CompletableFuture<CommandResult> result) {}
+    private record BulkCommand(LedgerCommand command, int ownCost, int cost, CompletableFuture<CommandResult> result) {}
 
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
@@ -52,16 +52,21 @@ public final class CommandSubmitter {
 
     /** Fails with {@link UnavailableException} if this node does not lead, or if the bulk queue is full. */
     public CompletableFuture<CommandResult> submit(LedgerCommand command) {
-        if (!CommandCosts.isBulk(command)) {
+        return submit(command, 0);
+    }
+
+    /** Submits a command that also merges {@code stagedCost} keys which the ledger already holds. */
+    public CompletableFuture<CommandResult> submit(LedgerCommand command, int stagedCost) {
+        int ownCost = CommandCosts.getCost(command);
+        if (!CommandCosts.isBulk(ownCost + stagedCost)) {
             return submitToLog(command);
         }
-        int cost = CommandCosts.getCost(command);
-        if (cost > MAX_QUEUED_BULK_COST - queuedBulkCost) {
+        if (ownCost > MAX_QUEUED_BULK_COST - queuedBulkCost) {
             return CompletableFuture.failedFuture(new OverloadedException("the shard's bulk queue is full"));
         }
-        BulkCommand bulk = new BulkCommand(command, cost, new CompletableFuture<>());
+        BulkCommand bulk = new BulkCommand(command, ownCost, ownCost + stagedCost, new CompletableFuture<>());
         bulkQueue.add(bulk);
-        queuedBulkCost += cost;
+        queuedBulkCost += ownCost;
         admitBulkCommands();
         return bulk.result();
     }
@@ -71,7 +76,7 @@ public final class CommandSubmitter {
                 && (inFlightBulkCost == 0
                         || inFlightBulkCost + bulkQueue.element().cost() <= MAX_IN_FLIGHT_BULK_COST)) {
             BulkCommand bulk = bulkQueue.remove();
-            queuedBulkCost -= bulk.cost();
+            queuedBulkCost -= bulk.ownCost();
             inFlightBulkCost += bulk.cost();
             submitToLog(bulk.command()).whenComplete((result, failure) -> {
                 inFlightBulkCost -= bulk.cost();

@@ -47,7 +47,8 @@ public final class LedgerRouter implements LedgerClient {
     @Override
     public CompletableFuture<CommandResult> submit(int shard, LedgerCommand command) {
         LedgerRequest request = LedgerRequest.newBuilder().setCommand(command).build();
-        long timeoutMs = CommandCosts.isBulk(command) ? BULK_COMMAND_TIMEOUT_MS : COMMAND_TIMEOUT_MS;
+        long timeoutMs =
+                CommandCosts.isBulk(CommandCosts.getCost(command)) ? BULK_COMMAND_TIMEOUT_MS : COMMAND_TIMEOUT_MS;
         return callLeader(shard, leader -> call(leader, request, timeoutMs), getRetryDeadlineMs())
                 .thenApply(LedgerResponse::getCommandResult);
     }

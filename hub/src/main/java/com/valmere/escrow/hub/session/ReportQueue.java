@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.routing.CommandCosts;
@@ -99,7 +101,10 @@ final class ReportQueue {
     }
 
     private void submitReport(StoreLink link, ReceivedReport received) {
-        boolean isBulk = CommandCosts.isBulk(received.report());
+        int stagedCost = received.report().getIsPartial()
+                ? 0
+                : requireNonNull(ledger.getSession(link.store)).getStagedEntryCount();
+        boolean isBulk = CommandCosts.isBulk(CommandCosts.getCost(received.report()) + stagedCost);
         link.submittedReportCount++;
         link.hasSubmittedBulkReport = isBulk;
         Runnable releaseSlot = () -> {
@@ -113,7 +118,7 @@ final class ReportQueue {
                 LedgerCommand.newBuilder().setMergeReport(received.report()).build();
         Callbacks.runAfter(
                 loop,
-                submitter.submit(command),
+                submitter.submit(command, stagedCost),
                 result -> {
                     if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
                         LOGGER.warn("Ignored a report of store {}: {}", link.store, result.getDetail());

@@ -103,6 +103,22 @@ class SettlementTest {
     }
 
     @Test
+    void anOverdrawnAccountIsSettledWhenItsCutOffHomeStoreReturnsWithoutUsingIt() {
+        long account = Keys.ofAccount("7");
+        chain.importAccount(account, 100, 1);
+        chain.converge();
+        chain.cut(first);
+        chain.cut(second);
+        second.overdraw(account, 60);
+        chain.heal(second);
+
+        chain.heal(first);
+
+        assertThat(first.getSlice(account)).isLessThanOrEqualTo(40);
+        assertThat(chain.getCompensations()).isEmpty();
+    }
+
+    @Test
     void aRemovalWaitsForTheUnitsThatItRecalls() {
         assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_PENDING);
         chain.converge();
