@@ -68,20 +68,21 @@ second, C1 only included, because the machine had no idle core.
 
 | Change | Result | Kept |
 |---|---|---|
-| Transparent huge pages | Loop CPU 12% and 13% lower in two runs; up to 4 MiB more | Yes |
+| Transparent huge pages | Loop CPU 12% to 15% lower in three runs; up to 4 MiB more | Yes |
 | A single-segment code cache | 3 MiB less with huge pages | Yes |
 | No periodic monitor deflation or service thread cleanup | 5 fewer wake-ups a second and node; 1 ms/s a store | Yes |
 | Delaying profiling without raising C2's thresholds | No change: C2's work came from methods that the training had not compiled | No |
 | Lower compile thresholds in the training run | No change in CPU; a slower start | No |
 | Netty's pooled allocator | No change | No |
+| `MALLOC_ARENA_MAX=1` | 1 MiB less | No |
 | A young generation of 64 MiB | 48 MiB more at the usual rate; 90 MiB less garbage at saturation | No |
 
 ## Where it stands
 
-A node takes about 95 MiB after a minute. Over 15 minutes, before the code cache change, it moved between 100 and 116,
+A node takes 84 MiB idle, and 95 to 106 in its first three minutes of sales. Over 15 minutes, before the code cache change, it moved between 100 and 116,
 so the goal is missed by about a tenth. The parts are 33 to 41 MiB of heap (15 of them catalog and slices), 26 of class
 metadata, 8 to 14 of code and 15 to 25 of native heap. The next gain is fewer classes: each 1,000 cost about 4 MiB, and Jackson's
-data binding alone has some 700.
+data binding alone has about 600.
 
 A restart with the full catalog took 1.8 to 2.5 s at a load average of 40 to 55, of which about 0.6 s replays the
 catalog. An idle store takes about 40 ms/s on this machine, nearly all for Raft heartbeats.
