@@ -73,6 +73,7 @@ final class ValkeyDatabase implements Database {
                             scriptHash,
                             List.of("stock", "accounts", "outcomes", "history"),
                             listArguments(transaction));
+                    // WAITAOF implies this, but alone it returns only when the next write arrives.
                     pipeline.sendCommand(Protocol.Command.WAIT, "1", "0");
                     Response<Object> fsyncs = pipeline.sendCommand(Protocol.Command.WAITAOF, "1", "1", "0");
                     pipeline.sync();
