@@ -11,13 +11,18 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Reads typed values from one JSON document, without coercion. Each {@code read} method consumes the value at the
  * current token. It never skips a value, so nesting is bounded by the schema that the caller follows.
  */
 public final class StrictJsonReader {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    /** The default pool of buffers is one queue, for which the I/O threads would contend. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
+
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
 
     private final JsonParser parser;
