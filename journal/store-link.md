@@ -1,0 +1,37 @@
+# The store's end of the hub link
+
+These choices were made by reasoning about the cases below and are pinned by `HubLinkTest`. The rejected ones were not
+built.
+
+## Finding a lost report
+
+A report may be 100 bytes or, after a cut, 300 KB on a 3 Mbit/s link. A resend timer is either too slow for a borrow or
+floods the slow link with copies. Waiting for each reply before the next report would add up to a round trip to a borrow,
+which on a 600 ms link is most of its deadline.
+
+Reports are therefore pipelined, and loss is read from the cursor: a reply whose cursor is short of its report's end
+rewinds the stream. When no report can be sent, an empty partial report goes instead, and finds a loss just as well.
+
+## A backlog goes before the new epoch
+
+The lease is timed from the send, so a transfer of more than 3 s would end the epoch that it began. A partitioned store
+therefore probes, stages its backlog in parts, and commits the new epoch only when little is left. A store that cannot
+hear the hub never begins an epoch.
+
+## The lease across an election
+
+| A new leader | Fault |
+|---|---|
+| starts without a lease | Every election is a partition, a new epoch and a refused signup. |
+| takes a fresh lease | A cut store says `connected` for up to 6 s, and for longer if elections repeat. |
+| reads the lease from the Raft log | Two commits a second in an idle store, at three fsyncs each. |
+| inherits what its predecessor last told it | Chosen: two small messages and their replies per report interval. |
+
+## Borrows
+
+A borrow asks for the sum of the waiting sales. A denial says what could be obtained, which refuses the larger sales and
+sizes the next borrow. It refuses only sales that were waiting when the borrow left, because a later sale may follow a
+delivery that the shard had not seen.
+
+Sold-out markers are replicated state, not the leader's, so that a refusal in a flash sale takes one commit. A store
+lifts a marker itself when it books stock; otherwise the sale right after a delivery would be refused.
