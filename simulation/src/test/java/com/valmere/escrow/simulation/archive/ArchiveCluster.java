@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -35,6 +36,7 @@ final class ArchiveCluster implements LedgerClient {
     final long[] confirmedPositions;
     final long[] mergedPositions;
     boolean isLedgerAvailable = true;
+    int gatewayHub = 1;
 
     private final List<FakeEventLog> logs = new ArrayList<>();
     private final Map<NodeId, ArchiveService> archives = new HashMap<>();
@@ -51,7 +53,7 @@ final class ArchiveCluster implements LedgerClient {
         }
         for (int store = 1; store <= storeCount; store++) {
             logs.add(new FakeEventLog());
-            startUploader(NodeId.ofStore(store, 1), 1);
+            startUploader(NodeId.ofStore(store, 1), () -> gatewayHub);
         }
     }
 
@@ -71,13 +73,13 @@ final class ArchiveCluster implements LedgerClient {
         archives.put(node, archive);
     }
 
-    void startUploader(NodeId node, int gatewayHub) {
+    void startUploader(NodeId node, IntSupplier gateway) {
         int store = node.group();
         NodeContext context = simulator.getHost(node).start();
         new HistoryUploader(
                         context,
                         getLog(store),
-                        getArchiveHost(gatewayHub, store)::getId,
+                        () -> getArchiveHost(gateway.getAsInt(), store).getId(),
                         position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position))
                 .start();
     }

@@ -11,6 +11,7 @@ import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,15 +99,27 @@ class ArchiveReplicationTest {
                         (sender, recipient) -> isStoreLink(sender, recipient) ? SLOW_LINK : LinkConditions.LOCAL);
         cluster.getLog(1).appendEvents(1_000_000);
         cluster.simulator.runFor(25_000);
-        long[] sentBytes = {0};
-        getNetwork().addFilter((sender, _, _, payload) -> {
-            sentBytes[0] += sender.role() == NodeId.Role.STORE ? payload.size() : 0;
-            return true;
-        });
+        LongAdder sentBytes = countUploadedBytes();
 
         cluster.simulator.runFor(10_000);
 
-        assertThat(sentBytes[0] / 10).isGreaterThan(375_000 * 9 / 10);
+        assertThat(sentBytes.sum() / 10).isGreaterThan(375_000 * 9 / 10);
+    }
+
+    @Test
+    void uploadsABacklogOnceWhenTheGatewayChanges() throws IOException {
+        getNetwork()
+                .setConditions(
+                        (sender, recipient) -> isStoreLink(sender, recipient) ? SLOW_LINK : LinkConditions.LOCAL);
+        LongAdder sentBytes = countUploadedBytes();
+        cluster.getLog(1).appendEvents(400_000);
+        cluster.simulator.runFor(2_500);
+
+        cluster.gatewayHub = 2;
+
+        cluster.awaitAllHubs(1);
+        assertThat(sentBytes.sum())
+                .isLessThan(sumBlockFileSizes(cluster.getArchiveHost(1, 1).getDisk()) * 11 / 10);
     }
 
     @Test
@@ -184,7 +197,7 @@ class ArchiveReplicationTest {
     @ValueSource(longs = {1, 2, 3, 4})
     void storesEachOperationOnceWithTwoUploadersAndRandomFaults(long seed) {
         cluster = new ArchiveCluster(seed, 1);
-        cluster.startUploader(NodeId.ofStore(1, 2), 2);
+        cluster.startUploader(NodeId.ofStore(1, 2), () -> 2);
         getNetwork().setConditions(LinkConditions.LOCAL.withRoundTripMs(20).withFaults(0.01, 300));
         RandomGenerator random = cluster.simulator.createRandom();
         for (int step = 0; step < 200; step++) {
@@ -213,7 +226,7 @@ class ArchiveReplicationTest {
                 .hasSizeGreaterThanOrEqualTo(2);
 
         getNetwork().healAll();
-        cluster.startUploader(NodeId.ofStore(1, 1), 3);
+        cluster.startUploader(NodeId.ofStore(1, 1), () -> 3);
         for (int second = 0; second < 200; second++) {
             cluster.simulator.runFor(1_000);
             startStoppedArchives();
@@ -241,6 +254,15 @@ class ArchiveReplicationTest {
         host.crash();
         host.replaceDisk(disk);
         cluster.startArchive(host.getId());
+    }
+
+    private LongAdder countUploadedBytes() {
+        LongAdder sizeBytes = new LongAdder();
+        getNetwork().addFilter((sender, _, _, payload) -> {
+            sizeBytes.add(sender.role() == NodeId.Role.STORE ? payload.size() : 0);
+            return true;
+        });
+        return sizeBytes;
     }
 
     private SimulatedNetwork getNetwork() {

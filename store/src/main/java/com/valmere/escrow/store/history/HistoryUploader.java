@@ -46,6 +46,9 @@ public final class HistoryUploader {
     private final Long2ObjectLinkedOpenHashMap<CompletableFuture<Block>> blockByAfterPosition =
             new Long2ObjectLinkedOpenHashMap<>();
     private EventLoop.@Nullable Timer announceTimer;
+    /** Only this node may fetch. An earlier gateway would fetch the same blocks, and halve the link's rate. */
+    private @Nullable NodeId announcedGateway;
+
     private long archivedPosition;
     private long lastAnnounceTimeMs;
 
@@ -86,7 +89,8 @@ public final class HistoryUploader {
         ArchiveRequest request =
                 ArchiveRequest.newBuilder().setAnnounceStore(lastPosition).build();
         // A lost announcement needs no handling: the next one replaces it.
-        rpc.call(gateway.get(), request, ANNOUNCE_TIMEOUT_MS)
+        announcedGateway = gateway.get();
+        rpc.call(announcedGateway, request, ANNOUNCE_TIMEOUT_MS)
                 .thenAccept(
                         response -> advanceArchivedPosition(Math.min(response.getArchivedPosition(), lastPosition)));
     }
@@ -102,7 +106,7 @@ public final class HistoryUploader {
     private CompletableFuture<ArchiveResponse> serveFetch(NodeId sender, ArchiveRequest request) {
         Fetch fetch = request.getFetch();
         if (announceTimer == null
-                || sender.role() != NodeId.Role.HUB
+                || !sender.equals(announcedGateway)
                 || fetch.getStore() != context.id().group()
                 || fetch.getAfterPosition() < 0
                 || fetch.getAfterPosition() >= source.getLastPosition()) {
