@@ -1,0 +1,25 @@
+# Checking the promises from outside
+
+**Problem.** The other tests share their authors' reading of the design. This checker was written from the promises and the
+user documentation only.
+
+**A model with interval bounds, not a linearizability search.** Every write has an identity and is resent until its outcome
+is known, so the final ledger is exactly computable. For a read or a spend in mid-run, each change has a time before which it
+cannot have happened and one after which it must have. Prefix sums over those times give a sound lower and upper bound.
+
+**P2 without seeing grants.** A client cannot see which slices were reclaimed. It can see that a spend was in `connected`
+mode and merged within the reclaim delay, and such spends alone must never exceed the supply. Items with an explicit
+`oversell_limit`, and slice reads during a known cut, bound the rest.
+
+## Wrong guesses
+
+- Random traffic on scarce items caused no stock overrun in any run, though thousands of sales were refused. Deliveries and
+  returns at the cut-off store probably covered its small slice. The compensation counts in the report showed the gap. Items
+  that are only sold, and restocked evenly when sold out, gave 5 overruns in the first cut.
+- Cutting again after `cluster heal` returns is too late to rely on for a mid-merge cut, because a command took 2 to 4 s to
+  start on the shared machine. The cut now starts while the heal runs, with a random delay.
+
+## Found
+
+`GET /v1/discrepancies` answered 200 from an index that lagged the archive: by seconds normally, and by 53 of 161 entries at
+a node that had just restarted. It now catches up first, or answers 503.
