@@ -30,7 +30,7 @@ One thread for everything cannot pass about 15,000 a second, so tuning alone cou
 | Connections move to four I/O threads above 4,000 requests/s | Socket calls and the codec, 45% of the loop, left it | 15,173/s at load 41 |
 | Parsing on the I/O thread or the follower, and hash bits in catalog slots | Parsing, 27% of the loop by then, left it | 9,657/s at load 61 |
 | Lines as plain bytes in commands and records | Applying fell from 4.2-4.5 to 3.9-4.0 µs, in three pairs of simultaneous runs | |
-| Recent outcomes are read from the buffer or the open file | Lookups were 9% of the loop, and fell below 2% | |
+| Recent outcomes are read from the buffer or the open file | Lookups were 9% of the loop, and fell to 2.9% | |
 | A young generation of 64 MiB under load, instead of 8 | The collector's thread fell from 1.1-2.1 s to 0.2-0.5 s per profile | 24,165/s at load 51, with all the above and the replica's own changes |
 | Parser buffers per thread | Creating and closing a parser took 4.4% of the I/O threads; creating one now takes 0.5% | |
 
