@@ -352,8 +352,11 @@ paths:
       tags: [hub]
       operationId: listItemSlices
       summary: List each store's slice of an item
+      description: Without `limit`, one page holds every store.
       parameters:
         - $ref: '#/components/parameters/Sku'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
         '200':
@@ -361,7 +364,7 @@ paths:
           content:
             application/json:
               schema:
-                type: object
+                $ref: '#/components/schemas/Page'
                 required: [slices]
                 properties:
                   sku: {$ref: '#/components/schemas/Sku'}

@@ -21,8 +21,10 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads, creates, blocks and adjusts items. */
 final class ItemEndpoints {
@@ -71,7 +73,8 @@ final class ItemEndpoints {
         }
     }
 
-    record ItemSlices(String sku, List<Slice> slices) {}
+    record ItemSlices(
+            String sku, List<Slice> slices, @Nullable Integer next) {}
 
     record AdjustmentReceipt(String sku, long quantity, String reason) {}
 
@@ -115,14 +118,23 @@ final class ItemEndpoints {
                 .thenApply(result -> HttpResponse.ofJson(status, Item.of(getOnlyItem(result, sku))));
     }
 
+    /** Without {@code limit}, lists every store, so that one read gives slices that add up to the item's {@code held}. */
     private CompletableFuture<HttpResponse> listSlices(HttpRequest request) {
         String sku = QueryParameters.getSku(request);
+        int after = QueryParameters.getStoreCursor(request);
+        long limit = QueryParameters.getInteger(request, "limit", 1, QueryParameters.MAX_LIMIT, Limits.MAX_STORE_COUNT);
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItemSlices(sku), request)
-                .thenApply(result -> HttpResponse.ofJson(
-                        200,
-                        new ItemSlices(
-                                getOnlyItem(result, sku).getSku(),
-                                result.getSlicesList().stream().map(Slice::of).toList())));
+                .thenApply(result -> {
+                    List<Slice> slices = result.getSlicesList().stream()
+                            .filter(view -> view.getStore() > after)
+                            .map(Slice::of)
+                            .sorted(Comparator.comparingInt(Slice::store))
+                            .toList();
+                    List<Slice> page = slices.stream().limit(limit).toList();
+                    Integer next = slices.size() > limit ? page.getLast().store() : null;
+                    return HttpResponse.ofJson(
+                            200, new ItemSlices(getOnlyItem(result, sku).getSku(), page, next));
+                });
     }
 
     private CompletableFuture<HttpResponse> putItem(HttpRequest request) {

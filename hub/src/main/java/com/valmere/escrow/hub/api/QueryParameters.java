@@ -40,6 +40,11 @@ public final class QueryParameters {
         new ObjectReader().readBody(request.getBody());
     }
 
+    /** Returns {@code after} for a list that is ordered by store, or 0 for its first page. */
+    static int getStoreCursor(HttpRequest request) {
+        return (int) getInteger(request, "after", 0, Limits.MAX_STORE_COUNT, 0);
+    }
+
     static String getSku(HttpRequest request) {
         return checkText("sku", request.getPathParameter("sku"), Skus.MAX_LENGTH);
     }

@@ -10,7 +10,6 @@ import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.wire.SessionMode;
@@ -81,7 +80,7 @@ final class StoreEndpoints {
     }
 
     private CompletableFuture<HttpResponse> listStores(HttpRequest request) {
-        int after = (int) QueryParameters.getInteger(request, "after", 0, Limits.MAX_STORE_COUNT, 0);
+        int after = QueryParameters.getStoreCursor(request);
         int limit = QueryParameters.getLimit(request);
         return readStores(request, after, limit + 1).thenApply(stores -> {
             List<Store> page = stores.stream().limit(limit).toList();

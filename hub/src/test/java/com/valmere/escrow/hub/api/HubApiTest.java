@@ -141,6 +141,21 @@ class HubApiTest {
     }
 
     @Test
+    void itemSlicesArePagedByStore() {
+        hubs.importProduct("milk", 900);
+
+        Response firstPage = hubs.get("/v1/items/milk/slices?limit=2");
+        Response lastPage = hubs.get("/v1/items/milk/slices?limit=1&after=" + firstPage.getText("next"));
+        Response wholeList = hubs.get("/v1/items/milk/slices");
+
+        assertThat(firstPage.body().findValuesAsString("store")).containsExactly("1", "2");
+        assertThat(lastPage.body().findValuesAsString("store")).containsExactly("3");
+        assertThat(lastPage.body().required("next").isNull()).isTrue();
+        assertThat(wholeList.body().findValuesAsString("store")).containsExactly("1", "2", "3");
+        assertThat(wholeList.body().required("next").isNull()).isTrue();
+    }
+
+    @Test
     void propagationCountsAStoreWhoseAllowanceDirectoryLags() {
         stores.getFirst().directoryIndex = 0;
         simulator.runFor(1_000);
