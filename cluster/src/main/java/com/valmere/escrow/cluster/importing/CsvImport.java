@@ -5,10 +5,6 @@ import com.valmere.escrow.cluster.api.HubClient;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -62,14 +58,6 @@ public final class CsvImport {
         file.readRows(
                 csvImport.table.getColumns(), row -> csvImport.duplicateCount += csvImport.table.addRow(row) ? 0 : 1);
         return csvImport;
-    }
-
-    /** Imports a UTF-8 file, and returns when the connected stores hold their slices. */
-    public static Result importFile(HubClient hubs, Subject subject, Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            return readFile(subject, new CsvFile(file.toString(), input, StandardCharsets.UTF_8))
-                    .uploadRows(hubs, _ -> {});
-        }
     }
 
     /** Returns the number of distinct rows. */
