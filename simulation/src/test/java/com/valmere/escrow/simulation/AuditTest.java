@@ -1,0 +1,136 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The audit of a simulated chain, before and after its history is pruned. */
+class AuditTest extends ChainFixture {
+    private static final long COMPACTION_TIME_MS = 140_000;
+
+    @Test
+    void lateDuplicatesOfAuditStepsHaltNoNode() {
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(1)));
+        simulator.getNetwork().setConditions(new LinkConditions(100, 100, 125_000_000, 0, 1, 0, 3_000));
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(runAudit("").findValuesAsString("difference_count")).containsOnly("0");
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+    }
+
+    @Test
+    void auditCoversEveryKindOfOperationWhileTheChainSells() {
+        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 500))
+                .get("code")
+                .asString();
+        Map<String, ?> payment = Map.of(
+                "lines",
+                createLines(3),
+                "account",
+                ACCOUNT,
+                "earn_points",
+                7,
+                "redeem_points",
+                40,
+                "gift_card",
+                Map.of("code", code, "amount", 30));
+        postOperation(1, "/v1/sales", payment);
+        postOperation(1, "/v1/sales", payment);
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", lastSequence)));
+        postOperation(2, "/v1/returns", Map.of("lines", createLines(1), "account", ACCOUNT, "reverse_points", 2));
+        postOperation(2, "/v1/returns", Map.of("lines", createLines(1), "restock", false));
+        postOperation(2, "/v1/deliveries", Map.of("lines", createLines(20)));
+        postOperation(3, "/v1/write-offs", Map.of("lines", createLines(4)));
+        postOperation(3, "/v1/accounts", Map.of("account", "99"));
+        for (int delayMs = 0; delayMs < 20_000; delayMs += 37) {
+            int store = 1 + delayMs % 3;
+            simulator.schedule(
+                    delayMs,
+                    () -> client.send(createWrite(store, "/v1/sales", Map.of("lines", createLines(1))), _ -> {}));
+        }
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertCleanAudit();
+        }
+
+        assertThat(runAudit("").findValuesAsString("gift_card_count")).containsExactly("1", "1", "1");
+        assertThat(callHub("GET", "/v1/stores/1/operations", null).toString())
+                .contains("****" + code.substring(code.length() - 4))
+                .doesNotContain(code);
+    }
+
+    @Test
+    void auditNamesAStoreWhoseMergedHistoryIsNotArchived() {
+        SimulatedNetwork.Cut filter = blockUploads();
+        sellItems(2, 1);
+        simulator.runFor(2_000);
+
+        assertThat(runAudit("").findValuesAsString("error"))
+                .hasSize(3)
+                .allMatch(error -> error.contains("store 2 is archived through position 0 of 1"));
+
+        filter.heal();
+        assertCleanAudit();
+    }
+
+    @Test
+    void auditNamesAStoppedNodeAndChecksTheOtherHubs() {
+        simulator.getHost(NodeId.ofHub(3, 2)).crash();
+        simulator.runFor(5_000);
+
+        JsonNode hubs = runAudit("");
+
+        assertThat(hubs.at("/0/item_count").asInt()).isEqualTo(3);
+        assertThat(hubs.at("/1/item_count").asInt()).isEqualTo(3);
+        assertThat(hubs.at("/2/error").asString()).contains("hub-3-2");
+    }
+
+    @Test
+    void auditStartsFromTheCheckpointOnceOldHistoryIsPruned() {
+        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 500))
+                .get("code")
+                .asString();
+        sellItems(1, 2);
+        sellItems(2, 3);
+        simulator.runFor(3_000);
+        cluster.getNodeIds()
+                .forEach(node -> simulator
+                        .getHost(node)
+                        .shiftWallClock(Duration.ofDays(10).toMillis()));
+        assertThat(pruneHistory(11)).isZero();
+        assertThat(pruneHistory(7)).isEqualTo(3);
+        assertCleanAudit();
+        simulator.runFor(COMPACTION_TIME_MS);
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(4), "gift_card", Map.of("code", code, "amount", 30)));
+        SimulatedHost emptyHost = simulator.getHost(NodeId.ofHub(2, 1));
+        emptyHost.crash();
+        emptyHost.wipeDisk();
+        cluster.startNode(emptyHost.getId());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        for (NodeId node : HUB_NODES) {
+            JsonNode page = client.await(Request.ofGet(List.of(node), "/v1/stores/1/operations"));
+            assertThat(page.get("operations")).hasSize(1);
+            assertThat(page.get("pruned_through").asLong())
+                    .isEqualTo(page.at("/operations/0/position").asLong() - 1);
+        }
+        assertThat(runAudit("").findValuesAsString("operation_count")).containsExactly("1", "1", "1");
+        assertCleanAudit();
+    }
+
+    private long pruneHistory(int retentionDays) {
+        String target = "/v1/checkpoints/" + retentionDays + "?retention_days=" + retentionDays;
+        return client.await(Request.ofWrite(HUB_NODES.subList(0, 1), "PUT", target, null))
+                .get("pruned_operation_count")
+                .asLong();
+    }
+}

@@ -1,0 +1,126 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import com.valmere.escrow.simulator.Simulator;
+import com.valmere.escrow.store.StoreSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import tools.jackson.databind.JsonNode;
+
+/** A simulated chain of three stores and two shards on production nodes, with three items and one account. */
+abstract class ChainFixture {
+    static final List<NodeId> HUB_NODES = List.of(NodeId.ofHub(1, 1), NodeId.ofHub(2, 2));
+    static final String ACCOUNT = "4711";
+    static final long SETTLE_TIME_MS = 15_000;
+
+    final Simulator simulator = new Simulator(1, 2);
+    final ApiClient client = new ApiClient(simulator, _ -> false);
+    SimulatedCluster cluster;
+    int supplierRequestCount;
+    int lastSequence;
+
+    @BeforeEach
+    void startChain() throws IOException {
+        HttpSender supplier = (_, _, _) -> {
+            supplierRequestCount++;
+            return CompletableFuture.completedFuture(new HttpSender.Answered(200));
+        };
+        HubSettings settings =
+                new HubSettings(3, Receiver.ofDeduplicating(URI.create("http://supplier.test")), null, supplier);
+        cluster = new SimulatedCluster(
+                simulator,
+                settings,
+                StoreSettings.DEFAULT,
+                3,
+                3,
+                context -> new RaftReplicaFactory(
+                        context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : RaftSettings.STORE));
+        cluster.startNewNodes(cluster.getNodeIds());
+        for (String sku : List.of("apple", "bread", "cheese")) {
+            callHub(
+                    "POST",
+                    "/v1/imports/products",
+                    Map.of("rows", List.of(Map.of("sku", sku, "name", sku, "unit", "each", "stock", 9_000))));
+        }
+        callHub(
+                "POST",
+                "/v1/imports/accounts",
+                Map.of("rows", List.of(Map.of("account", ACCOUNT, "points", 1_000, "home_store", 1))));
+        simulator.runFor(5_000);
+    }
+
+    SimulatedNetwork.Cut blockUploads() {
+        return simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> sender.role() == NodeId.Role.HUB || channel != Channel.ARCHIVE);
+    }
+
+    static boolean isStore(NodeId node, int store) {
+        return node.role() == NodeId.Role.STORE && node.group() == store;
+    }
+
+    void assertCleanAudit() {
+        assertThat(runAudit("")).hasSize(3).allSatisfy(hub -> {
+            assertThat(hub.get("error").isNull()).as("%s", hub).isTrue();
+            assertThat(hub.get("differences")).isEmpty();
+            assertThat(hub.get("pending_gift_card_count").asInt()).isZero();
+        });
+    }
+
+    JsonNode runAudit(String query) {
+        return client.runAudit(HUB_NODES.getFirst(), query);
+    }
+
+    /** Reads one element a page, which exercises the cursor of every section. */
+    List<JsonNode> listDiscrepancies() {
+        List<JsonNode> discrepancies = new ArrayList<>();
+        for (String after = "0"; after != null; ) {
+            JsonNode page =
+                    client.await(Request.ofGet(HUB_NODES.subList(0, 1), "/v1/discrepancies?limit=1&after=" + after));
+            page.get("discrepancies").forEach(discrepancies::add);
+            after = page.get("next").stringValue();
+        }
+        return discrepancies;
+    }
+
+    JsonNode callHub(String method, String target, Object body) {
+        return client.await(Request.ofWrite(HUB_NODES, method, target, body));
+    }
+
+    JsonNode sellItems(int store, long quantity) {
+        return postOperation(store, "/v1/sales", Map.of("lines", createLines(quantity)));
+    }
+
+    JsonNode postOperation(int store, String path, Map<String, ?> fields) {
+        return client.await(createWrite(store, path, fields));
+    }
+
+    Request createWrite(int store, String path, Map<String, ?> fields) {
+        Map<String, Object> body = new HashMap<>(fields);
+        body.putAll(Map.of("till", "t", "sequence", ++lastSequence));
+        return Request.ofWrite(ApiClient.getStoreNodes(store), "POST", path, body);
+    }
+
+    static List<Map<String, ?>> createLines(long quantity) {
+        return List.of(
+                Map.of("sku", "apple", "quantity", quantity),
+                Map.of("sku", "bread", "quantity", quantity),
+                Map.of("sku", "cheese", "quantity", quantity));
+    }
+}

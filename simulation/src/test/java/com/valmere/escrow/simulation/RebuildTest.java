@@ -1,0 +1,195 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Answer;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The rebuild of a lost store, and the restore of the hubs from a backup. */
+class RebuildTest extends ChainFixture {
+    @Test
+    void rebuildMergesArchivedOperationsAndRunsTheirQueuedChargeOnce() throws IOException {
+        postOperation(1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10));
+        simulator.runFor(2_000);
+        SimulatedNetwork.Cut filter = blockReports();
+        Request sale =
+                createWrite(1, "/v1/sales", Map.of("lines", createLines(5), "account", ACCOUNT, "earn_points", 3));
+        client.await(sale);
+        postOperation(1, "/v1/supplier-charges", Map.of("supplier", "bakery", "amount", 20));
+        simulator.runFor(3_000);
+        assertThat(getSold()).isZero();
+
+        rebuildStores(List.of(1), filter::heal);
+
+        Answer retry = client.awaitAnswer(sale);
+        assertThat(retry.status()).isEqualTo(410);
+        assertThat(getSold()).isEqualTo(5);
+        assertThat(callHub("GET", "/v1/accounts/" + ACCOUNT, null)
+                        .get("balance")
+                        .asInt())
+                .isEqualTo(1_003);
+        assertThat(supplierRequestCount).isEqualTo(2);
+        sellItems(1, 8_995);
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/sales", Map.of("lines", createLines(1))))
+                        .status())
+                .isEqualTo(409);
+        assertCleanAudit();
+    }
+
+    @Test
+    void rebuildListsTheGapOfOperationsThatWereMergedButNotArchived() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        SimulatedNetwork.Cut filter = blockUploads();
+        postOperation(1, "/v1/gift-cards", Map.of("amount", 500));
+        long lostPosition = sellItems(1, 5).get("position").asLong();
+        simulator.runFor(3_000);
+
+        rebuildStores(List.of(1), filter::heal);
+
+        assertThat(getSold()).isEqualTo(6);
+        assertThat(listDiscrepancies()).singleElement().satisfies(gap -> {
+            assertThat(gap.get("archived_position").asLong()).isEqualTo(1);
+            assertThat(gap.get("merged_position").asLong()).isEqualTo(lostPosition);
+            assertThat(gap.get("is_booked").asBoolean()).isFalse();
+        });
+        assertThat(runAudit("").findValuesAsString("difference_count")).containsExactly("3", "3", "3");
+        runAudit("?book_gaps=1");
+        sellItems(1, 2);
+        assertCleanAudit();
+        assertThat(listDiscrepancies().getFirst().get("is_booked").asBoolean()).isTrue();
+    }
+
+    @Test
+    void rebuildCompensatesAnArchivedSaleOfStockThatWasWrittenOff() throws IOException {
+        SimulatedNetwork.Cut filter = blockReports();
+        client.await(new Request(
+                HUB_NODES,
+                "POST",
+                "/v1/items/apple/adjustments",
+                Map.of("Idempotency-Key", "fire"),
+                Map.of("quantity", -9_000, "reason", "fire")));
+        sellItems(1, 5);
+        simulator.runFor(3_000);
+
+        rebuildStores(List.of(1), filter::heal);
+
+        assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
+                .containsExactly("5");
+        assertThat(getSold()).isEqualTo(5);
+        assertCleanAudit();
+    }
+
+    @Test
+    void aStoreThatIsFormattedWithoutARebuildRecordsNothing() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        assertThat(client.awaitAnswer(Request.ofWrite(HUB_NODES, "POST", "/v1/stores/1/rebuild", null))
+                        .status())
+                .isEqualTo(409);
+        destroyStore(1);
+
+        cluster.startNewNodes(ApiClient.getStoreNodes(1));
+        List<Answer> answers = new ArrayList<>();
+        client.send(createWrite(1, "/v1/deliveries", Map.of("lines", createLines(1))), answers::add);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(answers).isEmpty();
+        assertThat(client.await(Request.ofGet(ApiClient.getStoreNodes(1), "/v1/status"))
+                        .get("position")
+                        .asLong())
+                .isZero();
+    }
+
+    @Test
+    void hubsRestoredFromABackupRegainEveryOperationFromTheStores() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        List<NodeId> hubNodes = cluster.getNodeIds().stream()
+                .filter(node -> node.role() == NodeId.Role.HUB)
+                .toList();
+        Map<NodeId, SimulatedDisk> backups = new HashMap<>();
+        hubNodes.forEach(
+                node -> backups.put(node, simulator.getHost(node).getDisk().copy()));
+        String code = postOperation(2, "/v1/gift-cards", Map.of("amount", 500))
+                .get("code")
+                .asString();
+        postOperation(
+                1, "/v1/sales", Map.of("lines", createLines(5_000), "gift_card", Map.of("code", code, "amount", 30)));
+        postOperation(3, "/v1/accounts", Map.of("account", "99"));
+        simulator.runFor(3_000);
+
+        for (NodeId node : hubNodes) {
+            SimulatedHost host = simulator.getHost(node);
+            host.crash();
+            host.replaceDisk(backups.get(node));
+            RaftReplicaFactory.trustDisk(host.getDisk(), node);
+        }
+        // The last messages of the lost hubs would show the restored ones that they are copies.
+        simulator.runFor(1_000);
+        hubNodes.forEach(cluster::startNode);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        rebuildStores(List.of(1, 2, 3), () -> {});
+
+        assertThat(getSold()).isEqualTo(5_001);
+        assertThat(client.await(Request.ofWrite(
+                                ApiClient.getStoreNodes(3), "POST", "/v1/gift-cards/lookup", Map.of("code", code)))
+                        .get("balance")
+                        .asInt())
+                .isEqualTo(470);
+        assertThat(callHub("GET", "/v1/accounts/99", null).get("balance").asInt())
+                .isZero();
+        assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
+                .isEmpty();
+        assertCleanAudit();
+    }
+
+    /** Sends the hub request twice, as a client does after a lost reply. */
+    private void rebuildStores(List<Integer> stores, Runnable onLost) throws IOException {
+        stores.forEach(this::destroyStore);
+        simulator.runFor(SETTLE_TIME_MS);
+        onLost.run();
+        for (int store : stores) {
+            callHub("POST", "/v1/stores/" + store + "/rebuild", null);
+            callHub("POST", "/v1/stores/" + store + "/rebuild", null);
+        }
+        for (int store : stores) {
+            cluster.startNewNodes(ApiClient.getStoreNodes(store));
+        }
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/stores", null).findValuesAsString("mode"))
+                .containsOnly("connected");
+    }
+
+    private void destroyStore(int store) {
+        ApiClient.getStoreNodes(store).stream().map(simulator::getHost).forEach(host -> {
+            host.crash();
+            host.wipeDisk();
+        });
+    }
+
+    /** Returns once store 1 is partitioned, although its history still reaches the archive. */
+    private SimulatedNetwork.Cut blockReports() {
+        SimulatedNetwork.Cut filter = simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
+        simulator.runFor(SETTLE_TIME_MS);
+        return filter;
+    }
+
+    private long getSold() {
+        return callHub("GET", "/v1/items/apple", null).get("sold").asLong();
+    }
+}
