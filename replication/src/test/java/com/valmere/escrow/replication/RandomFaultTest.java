@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random faults under load, then a calm phase that must converge. {@code -Dseeds=N} runs more seeds. */
+/** Random faults under load, then a fault-free phase that must converge. {@code -Dseeds=N} runs more seeds. */
 class RandomFaultTest {
     private static final int FAULT_COUNT = 60;
 

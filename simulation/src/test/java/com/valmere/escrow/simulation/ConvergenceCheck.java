@@ -20,7 +20,7 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Compares a calm chain with the clients' record, through the public API alone.
+ * Compares a recovered chain with the clients' record, through the public API alone.
  *
  * @param hubCredits what the operator imported and adjusted
  */
@@ -123,7 +123,10 @@ record ConvergenceCheck(
                 .toList();
     }
 
-    /** Audits that faults interrupted occupy the hubs until they time out, so an audit may have to be repeated. */
+    /**
+     * Audits that faults interrupted occupy the hubs until they time out, so an audit is repeated while a hub is busy.
+     * Any other error, and a difference in any attempt, fails the check.
+     */
     private void checkAudit() {
         long deadlineMs = simulator.getTimeMs() + TIMEOUT_MS;
         List<JsonNode> hubs;
@@ -131,13 +134,18 @@ record ConvergenceCheck(
             simulator.runFor(POLL_INTERVAL_MS);
             hubs = client.runAudit(hubNodes.getFirst(), "").valueStream().toList();
             P1.check(simulator.getTimeMs() < deadlineMs, "no audit finishes: %s", hubs);
-        } while (hubs.stream().anyMatch(hub -> hub.hasNonNull("error")));
-        hubs.forEach(hub -> P1.check(
-                hub.required("difference_count").asLong()
-                                + hub.required("pending_gift_card_count").asLong()
-                        == 0,
-                "the audit finds %s",
-                hub));
+            hubs.forEach(hub -> P1.check(isBusy(hub) || isClean(hub), "the audit is not clean: %s", hub));
+        } while (hubs.stream().anyMatch(ConvergenceCheck::isBusy));
+    }
+
+    private static boolean isBusy(JsonNode hubAudit) {
+        return hubAudit.path("error").asString("").contains("busy with other audits");
+    }
+
+    private static boolean isClean(JsonNode hubAudit) {
+        return !hubAudit.hasNonNull("error")
+                && hubAudit.required("difference_count").asLong() == 0
+                && hubAudit.required("pending_gift_card_count").asLong() == 0;
     }
 
     private void checkStore(int store) {

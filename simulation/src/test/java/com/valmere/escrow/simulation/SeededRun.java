@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
-/** One run of the whole chain: load and faults, then a calm phase that must converge. The seed decides everything. */
+/** One run of the whole chain: load and faults, then a fault-free phase that must converge. The seed decides everything. */
 public final class SeededRun {
     private static final boolean IS_TRACING = Boolean.getBoolean("simulation.trace");
     private static final long EXPIRY_CLOCK_SHIFT_MS = Duration.ofDays(11).toMillis();
@@ -123,7 +123,7 @@ public final class SeededRun {
         trace("all faults end");
         faults.endAllFaults();
         supplier.setFaulty(false);
-        new CalmPhase(simulator, cluster, client, convergence, model).awaitRecovery();
+        new RecoveryPhase(simulator, cluster, client, convergence, model).awaitRecovery();
         convergence.checkChain();
         operator.checkArchiveReads();
         model.checkCompleteHistory();

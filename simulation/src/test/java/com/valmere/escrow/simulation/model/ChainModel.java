@@ -75,7 +75,7 @@ public final class ChainModel {
         };
     }
 
-    /** Returns whether a calm store may show {@code slice}: the roaming allowance, or a larger exclusive slice. */
+    /** Returns whether a recovered store may show {@code slice}: the roaming allowance, or a larger exclusive slice. */
     public boolean isSettledAccountSlice(String account, long slice) {
         for (LedgerStep step : getLastSteps()) {
             KeyState state = step.keys().get(Key.ofAccount(account));

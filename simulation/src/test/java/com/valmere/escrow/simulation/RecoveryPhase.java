@@ -10,7 +10,7 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Waits, within P5's limit, until a chain without faults says that it has recovered. */
-record CalmPhase(
+record RecoveryPhase(
         Simulator simulator,
         SimulatedCluster cluster,
         ApiClient client,
