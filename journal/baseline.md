@@ -1,0 +1,73 @@
+# The baseline
+
+`v0.1.0` is commit `6a15e91`, the first that sold through a cut on real processes. This entry compares it with `99e7717`, in
+alternating runs on one 32-core AMD EPYC VM that ran nothing else. Its host had other tenants: the VM's CPUs waited for the
+host's for 4, 0 and 22 s in the baseline's three rounds, and for 14, 96 and 43 s in the longer rounds of `99e7717`. Each commit
+ran its own load generator. Every run is listed, and each ended with `errors=0`.
+
+The windows are shorter than the defaults. At 33 sales/s, 10 s hold 330 sales, so a p99 is about the fourth slowest sale.
+
+## One store
+
+```sh
+escrow bench store --warmup-s 6 --duration-s 10 --saturated-s 4   # 99e7717 also had --peers postgres,valkey
+```
+
+| | `v0.1.0` | `99e7717` | Goal |
+|---|---|---|---|
+| Seeds | 531022070, 520662326, 476258967 | 995270370, 869751107, 371826560 | |
+| p50 at 33/s, ms | 1.63, 1.86, 2.43 | 2.19, 2.25, 2.55 | |
+| p99 at 33/s, ms | 5.17, 5.01, 8.20 | 4.54, 3.68, 6.42 | |
+| The floor's p50, ms | 0.80, 0.87, 1.03 | 0.91, 0.95, 0.95 | |
+| The floor's p99, ms | 1.28, 2.39, 1.90 | 1.37, 3.61, 1.69 | |
+| p99 over the floor's | 4.06, 2.09, 4.32 | 3.33, 1.02, 3.79 | 1.25 |
+| CPU for each sale at 33/s, ms | 5.85, 6.40, 11.23 | 3.12, 3.10, 3.51 | 3 |
+| Largest node's PSS at 33/s, MiB | 185, 191, 205 | 112, 113, 111 | 100 |
+| Saturated, sales/s | 15,076; 15,534; 14,476 | 31,748; 29,976; 23,761 | 60,000 |
+| Saturated p99, ms | 36.5, 28.4, 30.8 | 16.6, 18.6, 21.7 | 10 |
+| Saturated, longest wait, ms | 301, 241, 256 | 220, 289, 185 | |
+| Saturated PSS, MiB | 279, 275, 281 | 206, 201, 198 | |
+
+Throughput doubled, CPU for each sale halved, and memory fell by two fifths. The median at 33/s is higher in all three pairs, and the
+p99 ranges overlap, so no gain in latency at the real rate is shown. Every goal in the table is missed. The ratio of 1.02 came
+from a slow floor, not from a fast store.
+
+The peers, in the same three runs of `99e7717`:
+
+| | PostgreSQL | Valkey |
+|---|---|---|
+| p50 at 33/s, ms | 2.30, 2.49, 2.04 | 1.96, 2.56, 1.74 |
+| p99 at 33/s, ms | 4.83, 4.22, 3.39 | 36.2, 45.0, 42.0 (see [peers](peers.md)) |
+| CPU for each sale at 33/s, ms | 2.17, 2.22, 1.88 | 1.45, 1.68, 1.29 |
+| Saturated, sales/s | 6,651; 7,250; 6,701 | 7,889; 5,865; 7,322 |
+| Saturated p99, ms | 76, 72, 71 | 46, 59, 49 |
+
+The store sold 4.02, 4.14 and 3.25 times as much as the better peer, against a goal of 4. Its p99 at 33/s was below PostgreSQL's in
+two runs of three.
+
+## Twelve stores
+
+One run of each commit, with seeds 22210449 and 414212327. A window holds about 3,200 sales.
+
+```sh
+escrow bench peak --stores 12 --warmup-s 12 --duration-s 8
+```
+
+| | `v0.1.0` | `99e7717` | `v0.1.0`, no prefetch | `99e7717`, no prefetch |
+|---|---|---|---|---|
+| Sales/s | 385 | 406 | 400 | 399 |
+| p50, ms | 3.77 | 2.61 | 3.08 | 2.45 |
+| p99, ms | 10.25 | 5.57 | 10.62 | 6.06 |
+| p99.9, ms | 100.8 | 7.9 | 189.3 | 177.9 |
+| Sales that waited for a borrow | 0.13% | 0 | 0.59% | 0.53% |
+| Their median, ms | 103 | | 180 | 169 |
+| False refusals | 0 | 0 | 0 | 0 |
+
+## Failover
+
+One run of `99e7717`, with seed 316295413 and two rounds of each fault. The longest gap was 91 ms after a kill of the leader,
+295 ms after a pause, and 12 ms after the loss of the hub. The longest wait of a covered sale was 333, 308 and 15 ms.
+
+```sh
+escrow bench failover --items 20000 --rounds 2 --warmup-s 4 --fault-s 1.5
+```
