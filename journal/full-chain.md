@@ -1,0 +1,50 @@
+# The first run of the full chain
+
+5,400 store processes and 24 hub processes on 189 VMs of 8 cores. docs/performance.md has the final figures.
+
+## Sizing
+
+A rehearsal with 144 stores at 72 processes a machine collapsed at the peak rate: 91% CPU, p99 44 s. At half the rate
+it took 6.7 ms of event-loop CPU a sale, twice what one store takes alone, because each wake-up starts with cold caches.
+The full run used 30 processes a machine, and those were 40% busy at the median.
+
+## The storm that never ended
+
+The first storm had 79 million sales. After the heal, 9 of 300 stores merged, and then no hub answered for minutes.
+Every shard's event loop was at 100%, with elections every few seconds.
+
+The suspects were memory and the size of the reports. Thread dumps showed neither: nearly all were in the scan of
+watched keys that a mode change makes. The design assumed that set to be small, and it is for items. But every roaming
+redemption overdraws an account whose home store holds the whole balance, so a storm watches accounts by the tens of
+thousands (estimated from the traffic; the hubs could not answer a query). Each scan stalled the shard, the stalls
+expired over 1,000 healthy sessions a shard, and each expiry, reclaim and reconnection scanned again. The overload
+sustained itself.
+
+The ledger's own storm measurement had missed it, because its reports had no overdrafts. The simulation had missed it,
+because computation there takes no virtual time.
+
+Two changes went in together, so their separate gains are unknown:
+
+- Watched accounts are indexed by store.
+- A small report that merges staged parts is admitted at the cost of those parts. Before, 300 of them could share one
+  Raft entry.
+
+Restarted on that build in the middle of the stalled storm, the hubs finished it within 10 s of electing leaders. A second storm, of
+42 million sales, merged in 17 s. The audit of both passed.
+
+## Why not 216 million
+
+The backlog goes through the till API. Ten stores and their generator on one 8-core VM took about 8,000 sales a second
+together, so the full backlog would have idled the other 159 machines for over 20 minutes. Sending every request to the
+local node, to spare the network, did not help: the profile was flat, and most methods were not yet optimized. A
+generator that drives the store's state machine directly would remove this limit.
+
+## Next bottlenecks
+
+- For about 6 s of the second storm, up to 1,185 stores were not connected, 900 more than the storm's own. It began when
+  a shard leader was killed while the others were saturated; the 3 s lease has no slack for both. Their borrows timed
+  out, which refused 0.15% of the connected stores' sales in the window.
+- After a cut, every item that a store sold is refilled at once: 11 million grants in the second storm. A waiting
+  sale's grant queues behind them.
+- The recovering stores' p99 was 800 ms. They had just run out of slices, shared their machines with 29 other
+  processes building reports, and one machine in 30 was killed. Which of these matters most was not measured.
