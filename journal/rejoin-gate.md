@@ -50,3 +50,16 @@ formatted and none has ever begun a term. Three *empty* directories never form a
 
 The last one survived, so `storesAVoteBeforeItIsSent` was added. The two checks cover for each other in nearly every random
 history; only the constructed cases tell them apart.
+
+## Review of the rollback test
+
+`detectsARollbackThatOnlyAPeerHasWitnessed` failed during the work on the commit path, and d1a82e9 changed it to roll back a
+follower instead of the leader. A reviewer who had not written it found the replacement **not as strict**: it is a different case, and
+the earlier form still passes. The test now runs both cases, with the third node stopped so that both others must sync.
+
+| Planted bug | Earlier form | Replacement | Both cases |
+|---|---|---|---|
+| No check of witnessed numbers | Caught | Caught | Caught |
+| Witnessed numbers are not recovered from the log | Missed | Caught | Caught |
+| A follower does not witness its leader | Caught | Missed | Caught |
+| A leader does not witness its followers | Missed | Caught | Caught |

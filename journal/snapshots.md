@@ -45,3 +45,21 @@ also a gateway, so its stores use another hub meanwhile.
 The first plan sent a node with a damaged snapshot through the rejoin gate. But a leader finds such damage when it serves a
 follower that is itself gated, and two gated nodes never recover. A damaged snapshot loses no vote and no entry, so the node keeps its
 log and fetches from either peer, with or without a leader. The damaged files are moved aside, not deleted.
+
+## Review of the install test
+
+`survivesAPowerLossAtEveryStepOfAnInstall` was changed after a failure, before its first commit, so a reviewer who had not written
+it judged it against its name. It was **too weak**. A sender keeps its log for 60 s after a transfer, so only 3 of its 51 iterations
+installed a snapshot; the others caught up from the log. It now waits for that timeout, asserts a transfer in every iteration,
+restarts the node without a peer that could hide damage, and interrupts each step twice. The install itself had no bug.
+
+| Planted bug | Before | Now |
+|---|---|---|
+| No fsync of the downloaded files; of the state files alone; of the manifest | Caught | Caught |
+| No fsync of the download's state directory | Missed | Caught |
+| No fsync of the directories between moving the files and the manifest | Missed | Caught |
+| The manifest moves before the files | Missed | Caught |
+| The log is reset before the download is committed | Missed | Caught |
+| A repeated install fails on a file that has moved | Missed | Caught |
+
+Removing the fsync after the manifest's move changes nothing, because loading the manifest repeats it.

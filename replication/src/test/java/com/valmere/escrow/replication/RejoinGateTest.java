@@ -111,22 +111,29 @@ class RejoinGateTest {
         group.awaitConvergence();
     }
 
-    /** A sealed old copy is what the rollback of a virtual machine looks like. */
-    @Test
-    void detectsARollbackThatOnlyAPeerHasWitnessed() throws IOException {
-        SimulatedDisk rolledBack = b.getDisk().copy();
-        RaftReplicaFactory.trustDisk(rolledBack, b.getId());
+    /**
+     * A sealed old copy is what the rollback of a virtual machine looks like. The third node is stopped during the
+     * commits, so that the other two must sync them and witness each other.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detectsARollbackThatOnlyAPeerHasWitnessed(boolean isLeaderRolledBack) throws IOException {
+        Member victim = isLeaderRolledBack ? a : b;
+        SimulatedDisk rolledBack = victim.getDisk().copy();
+        RaftReplicaFactory.trustDisk(rolledBack, victim.getId());
         c.host.crash();
         group.commitCommands(5);
-        group.members.forEach(member -> member.host.crash());
-        b.host.replaceDisk(rolledBack);
+        group.members.forEach(member -> member.host.losePower());
+        victim.host.replaceDisk(rolledBack);
 
         a.start();
         b.start();
 
         assertNoLeaderIsElected();
+        assertThat(victim.isReady()).isFalse();
         c.start();
         group.awaitConvergence();
+        assertThat(victim.stateMachine.ids).hasSize(5);
     }
 
     @Test

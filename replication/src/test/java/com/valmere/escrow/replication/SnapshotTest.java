@@ -6,6 +6,7 @@ import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.NodeHaltedException;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,6 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SnapshotTest {
     private static final int SNAPSHOT_INTERVAL = 20;
     private static final int LARGE_COMMAND_BYTES = 50_000;
+    private static final int POWER_LOSS_ROUND_COUNT = 2;
+
+    /** Until then, the leader keeps its log for a follower that has fetched a snapshot, which then needs no other. */
+    private static final long LOG_RETENTION_TIMEOUT_MS = 61_000;
 
     private final TestGroup group = TestGroup.start(1, RaftSettings.STORE.withSnapshotInterval(SNAPSHOT_INTERVAL));
     private final Member leader = group.awaitLeader();
@@ -76,28 +81,24 @@ class SnapshotTest {
         group.awaitConvergence();
     }
 
+    /** What a power loss drops is random, so every step is interrupted several times. */
     @Test
-    void survivesAPowerLossAtEveryStepOfAnInstall() {
-
+    void survivesAPowerLossAtEveryStepOfAnInstall() throws IOException {
         commitSlowly(5, TestGroup.COMMAND_SIZE_BYTES);
-        boolean wasInterrupted = true;
-        for (int operationCount = 1; wasInterrupted; operationCount++) {
-            follower.host.crash();
-            group.simulator.runFor(2_000);
-            commitSlowly(3 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
-            follower.start();
-            follower.host.losePowerAtDiskOperation(operationCount);
-            group.simulator.runUntil(() -> follower.isReady() || !follower.host.isRunning());
-            wasInterrupted = !follower.isReady();
-
-            follower.host.losePower();
-            follower.start();
-            assertThat(follower.stateMachine.ids)
-                    .as("the state that was restored without a peer")
-                    .isNotEmpty();
-            group.awaitConvergence();
+        int durableCount = 1;
+        for (int round = 0; round < POWER_LOSS_ROUND_COUNT; round++) {
+            boolean wasInterrupted = true;
+            for (int operationCount = 1; wasInterrupted; operationCount++) {
+                int appliedCount = follower.stateMachine.ids.size();
+                wasInterrupted = interruptInstall(operationCount);
+                assertRestartsWithoutAPeer(wasInterrupted ? durableCount : appliedCount + SNAPSHOT_INTERVAL);
+                durableCount = follower.stateMachine.ids.size();
+                group.awaitConvergence();
+                assertThat(transferredBytes)
+                        .as("the bytes of the snapshot transfer")
+                        .isPositive();
+            }
         }
-        assertThat(transferredBytes).isPositive();
     }
 
     @ParameterizedTest
@@ -171,6 +172,31 @@ class SnapshotTest {
         follower.getDisk().setFull(false);
         follower.start();
         group.awaitConvergence();
+    }
+
+    /** Makes the follower need a snapshot, and cuts its power. Returns false if it had caught up by then. */
+    private boolean interruptInstall(int operationCount) {
+        follower.host.crash();
+        group.simulator.runFor(LOG_RETENTION_TIMEOUT_MS);
+        commitSlowly(3 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+        transferredBytes = 0;
+        follower.start();
+        follower.host.losePowerAtDiskOperation(operationCount);
+        group.simulator.runUntil(() -> follower.isReady() || !follower.host.isRunning());
+        boolean wasInterrupted = !follower.isReady();
+        follower.host.losePower();
+        return wasInterrupted;
+    }
+
+    /** A peer would repair the damage, and so hide it. */
+    private void assertRestartsWithoutAPeer(int minCommandCount) throws IOException {
+        SimulatedNetwork.Cut cut = group.simulator.getNetwork().isolate(follower.getId()::equals);
+        follower.start();
+        // The state files are verified in the background.
+        group.simulator.runFor(50);
+        assertThat(follower.stateMachine.ids).hasSizeGreaterThanOrEqualTo(minCommandCount);
+        assertThat(leader.stateMachine.readFile()).startsWith(follower.stateMachine.readFile());
+        cut.heal();
     }
 
     /** Leaves time for the background writes. */
