@@ -23,8 +23,8 @@ public interface Chain extends AutoCloseable {
     /** Cuts or heals the wide-area links of {@code stores}. Tills still reach them. */
     void setCut(List<Integer> stores, boolean isCut);
 
-    /** Recomputes every balance from the archive. Returns each difference, and whatever could not be verified. */
-    List<String> runAudit();
+    /** Recomputes every balance from the archive. With {@code comparesSlices}, real store nodes are compared too. */
+    AuditResult runAudit(boolean comparesSlices);
 
     @Override
     void close();

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -30,12 +31,33 @@ public final class HubApi {
     private static final int PAGE_SIZE = 5_000;
 
     private final Chain chain;
-    private final int hub;
+    private final List<NodeId> nodes;
+    private final Duration requestTimeout;
     private final AtomicInteger requestCount = new AtomicInteger();
 
     public HubApi(Chain chain, int hub) {
+        this(chain, hub, REQUEST_TIMEOUT);
+    }
+
+    /** @param requestTimeout how long a request is repeated */
+    public HubApi(Chain chain, int hub, Duration requestTimeout) {
+        this(
+                chain,
+                IntStream.rangeClosed(1, chain.getShardCount())
+                        .mapToObj(shard -> NodeId.ofHub(hub, shard))
+                        .toList(),
+                requestTimeout);
+    }
+
+    private HubApi(Chain chain, List<NodeId> nodes, Duration requestTimeout) {
         this.chain = chain;
-        this.hub = hub;
+        this.nodes = nodes;
+        this.requestTimeout = requestTimeout;
+    }
+
+    /** Sends a read to the nodes of {@code store}, with the same retries. */
+    public static CompletableFuture<JsonNode> readStore(Chain chain, int store, String path) {
+        return new HubApi(chain, NodeId.ofStore(store, 1).getGroupMembers(), REQUEST_TIMEOUT).send(Call.ofGet(path));
     }
 
     /** Returns the body of the successful response. */
@@ -77,8 +99,28 @@ public final class HubApi {
         });
     }
 
+    /** Passes the operations of {@code store} in the positions after {@code after}, through {@code last}, to {@code consumer}. */
+    public CompletableFuture<Void> scanHistory(int store, long after, long last, Consumer<JsonNode> consumer) {
+        return send(Call.ofGet("/v1/stores/" + store + "/operations?after=" + after + "&limit="
+                        + Math.min(PAGE_SIZE, last - after)))
+                .thenCompose(page -> {
+                    page.required("operations")
+                            .valueStream()
+                            .filter(operation -> operation.required("position").longValue() <= last)
+                            .forEach(consumer);
+                    return page.hasNonNull("next") && page.get("next").longValue() < last
+                            ? scanHistory(store, page.get("next").longValue(), last, consumer)
+                            : CompletableFuture.completedFuture(null);
+                });
+    }
+
     /** Runs the tasks numbered 0 to {@code taskCount - 1}, at most {@code concurrency} at once, and waits for all. */
     public void runAll(int taskCount, int concurrency, IntFunction<CompletableFuture<?>> task) {
+        chain.await(startAll(taskCount, concurrency, task));
+    }
+
+    /** The same, without waiting. */
+    public CompletableFuture<Void> startAll(int taskCount, int concurrency, IntFunction<CompletableFuture<?>> task) {
         AtomicInteger nextIndex = new AtomicInteger();
         CompletableFuture<Void> done = new CompletableFuture<>();
         AtomicInteger workerCount = new AtomicInteger(concurrency);
@@ -98,7 +140,7 @@ public final class HubApi {
                 }
             }.run();
         }
-        chain.await(done);
+        return done;
     }
 
     /** Polls {@code condition}, and returns false if it is still false after {@code timeout}. */
@@ -128,7 +170,7 @@ public final class HubApi {
         ChainClient client =
                 chain.getClients().get(requestNumber % chain.getClients().size());
         CompletableFuture<JsonNode> result = new CompletableFuture<>();
-        sendAttempt(client, call, requestNumber, client.getTimeNs() + REQUEST_TIMEOUT.toNanos(), result);
+        sendAttempt(client, call, requestNumber, client.getTimeNs() + requestTimeout.toNanos(), result);
         return result;
     }
 
@@ -148,7 +190,7 @@ public final class HubApi {
 
     private void sendAttempt(
             ChainClient client, Call call, int attemptNumber, long deadlineNs, CompletableFuture<JsonNode> result) {
-        NodeId node = NodeId.ofHub(hub, 1 + attemptNumber % chain.getShardCount());
+        NodeId node = nodes.get(attemptNumber % nodes.size());
         sendWithTimeout(client, node, call)
                 .handle((reply, failure) -> {
                     if (reply != null && reply.isSuccess()) {

@@ -112,6 +112,14 @@ public final class ProcessChain implements Chain {
         linkCommands = commands;
     }
 
+    public DeploymentDirectory getDirectory() {
+        return directory;
+    }
+
+    public Deployment getDeployment() {
+        return deployment;
+    }
+
     public boolean hasLinkCommands() {
         return linkCommands != null;
     }
@@ -135,11 +143,17 @@ public final class ProcessChain implements Chain {
 
     /** Returns the leader of the Raft group of {@code member}. */
     public NodeId findLeader(NodeId member) throws IOException {
-        return readStatuses(member.getGroupMembers())
-                .filter(NodeStatus::isLeader)
-                .map(status -> NodeId.parse(status.id()))
+        return listLeaders(member.getGroupMembers()).stream()
                 .findFirst()
                 .orElseThrow(() -> new CommandException("the group of " + member + " has no leader"));
+    }
+
+    /** Returns those of {@code nodes} that lead their groups. */
+    public List<NodeId> listLeaders(List<NodeId> nodes) throws IOException {
+        return readStatuses(nodes)
+                .filter(NodeStatus::isLeader)
+                .map(status -> NodeId.parse(status.id()))
+                .toList();
     }
 
     /** Returns the processes of those {@code nodes} that run on this machine. */
@@ -188,11 +202,13 @@ public final class ProcessChain implements Chain {
     }
 
     @Override
-    public List<String> runAudit() {
+    public AuditResult runAudit(boolean comparesSlices) {
         try (DeploymentClient client = new DeploymentClient(directory)) {
-            AuditReport report = Audit.auditChain(client, Audit.DEFAULT_TIMEOUT);
-            return Stream.concat(report.differences().stream(), report.unverified().stream())
-                    .toList();
+            AuditReport report = comparesSlices
+                    ? Audit.auditChain(client, Audit.DEFAULT_TIMEOUT)
+                    : Audit.auditHubs(client.createHubClient(), Audit.DEFAULT_TIMEOUT);
+            return AuditResult.of(
+                    Stream.concat(report.differences().stream(), report.unverified().stream()), report.hubs());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -88,19 +88,22 @@ public final class SimulatedChain implements Chain, ChainClient {
 
     /** Audits the hubs; the stores' slices are not compared. */
     @Override
-    public List<String> runAudit() {
+    public AuditResult runAudit(boolean comparesSlices) {
         HubApi hub = new HubApi(this, 1);
         Call call = Call.ofJson("PUT", "/v1/audits/" + getTimeNs(), Map.of());
         JsonNode state;
         do {
             state = hub.execute(call);
         } while (state.required("is_running").booleanValue());
-        return state.required("hubs")
+        List<HubAudit> hubs = state.required("hubs")
                 .valueStream()
                 .map(audit -> Json.MAPPER.treeToValue(audit, HubAudit.class).withoutSlices())
-                .filter(audit -> audit.differenceCount() > 0 || audit.error() != null)
-                .map(HubAudit::toString)
                 .toList();
+        return AuditResult.of(
+                hubs.stream()
+                        .filter(audit -> audit.differenceCount() > 0 || audit.error() != null)
+                        .map(HubAudit::toString),
+                hubs);
     }
 
     @Override

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 public record HistoryDigest(long operationCount, long hashSum, long firstPosition, long lastPosition) {
     public static final HistoryDigest EMPTY = new HistoryDigest(0, 0, Long.MAX_VALUE, 0);
 
-    static HistoryDigest ofRequest(long position, TillRequest request, List<Product> products) {
+    public static HistoryDigest ofRequest(long position, TillRequest request, List<Product> products) {
         long content = switch (request.operation()) {
             case Operation.Sale sale ->
                 hashLines(sale.lines(), products)

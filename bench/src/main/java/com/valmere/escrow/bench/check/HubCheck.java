@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.check;
 
+import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.runtime.NodeId;
@@ -9,13 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Compares the three hubs with what tills were told. No other client may write to the same stores meanwhile. */
 public final class HubCheck {
     private static final Duration MERGE_TIMEOUT = Duration.ofMinutes(3);
-    private static final int CONCURRENT_SCAN_COUNT = 6;
+    private static final int CONCURRENT_SCAN_COUNT = 48;
+
+    /** Up to this many stores are read one by one, so that many generators do not each poll the whole list. */
+    private static final int MAX_SINGLE_READ_COUNT = 16;
 
     private final Chain chain;
     private final List<HubApi> hubs;
@@ -32,9 +37,9 @@ public final class HubCheck {
     }
 
     /** Runs every check, and returns how long the hubs took to merge and archive the last operation. */
-    public Duration checkAll(ItemTotals initial, List<Product> products, Set<Integer> unscannedStores) {
+    public Duration checkAll(ItemTotals initial, List<Product> products) {
         Duration mergeTime = waitUntilMerged();
-        checkHistories(unscannedStores);
+        checkHistories(Set.of());
         checkTotals(initial, products);
         runAudit();
         return mergeTime;
@@ -55,6 +60,15 @@ public final class HubCheck {
 
     /** Checks that each hub's history has every acknowledged operation exactly once, and no other. */
     public void checkHistories(Set<Integer> unscannedStores) {
+        scanHistories(unscannedStores, _ -> Long.MAX_VALUE);
+    }
+
+    /** The same for each store's acknowledged range of positions alone, whatever follows it. */
+    public void checkHistoryRanges() {
+        scanHistories(Set.of(), HistoryDigest::lastPosition);
+    }
+
+    private void scanHistories(Set<Integer> unscannedStores, ToLongFunction<HistoryDigest> lastPosition) {
         List<Map.Entry<Integer, HistoryDigest>> stores = acknowledgements.digestsByStore().entrySet().stream()
                 .filter(entry -> !unscannedStores.contains(entry.getKey()))
                 .toList();
@@ -64,10 +78,10 @@ public final class HubCheck {
             HistoryDigest expected = stores.get(index / hubs.size()).getValue();
             AtomicReference<HistoryDigest> actual = new AtomicReference<>(HistoryDigest.EMPTY);
             return hubs.get(hubIndex)
-                    .scanList(
-                            "/v1/stores/" + store + "/operations",
-                            "operations",
-                            Long.toString(expected.firstPosition() - 1),
+                    .scanHistory(
+                            store,
+                            expected.firstPosition() - 1,
+                            lastPosition.applyAsLong(expected),
                             entry -> actual.accumulateAndGet(HistoryDigest.ofHistoryEntry(entry), HistoryDigest::plus))
                     .thenRun(() -> {
                         if (!expected.equals(actual.get())) {
@@ -78,16 +92,22 @@ public final class HubCheck {
         });
     }
 
-    public void checkTotals(ItemTotals initial, List<Product> products) {
+    private void checkTotals(ItemTotals initial, List<Product> products) {
         ItemTotals.readLedger(chain, products).checkAgainst(initial, acknowledgements.totals(), products, errors);
     }
 
-    public void runAudit() {
-        chain.runAudit().forEach(finding -> errors.add("audit: " + finding));
+    private void runAudit() {
+        chain.runAudit(true).findings().forEach(finding -> errors.add("audit: " + finding));
     }
 
     private List<JsonNode> listLaggingStores(HubApi hub) {
-        return hub.readList("/v1/stores", "stores").stream()
+        Set<Integer> stores = acknowledgements.digestsByStore().keySet();
+        List<JsonNode> views = stores.size() > MAX_SINGLE_READ_COUNT
+                ? hub.readList("/v1/stores", "stores")
+                : stores.stream()
+                        .map(store -> hub.execute(Call.ofGet("/v1/stores/" + store)))
+                        .toList();
+        return views.stream()
                 .filter(store -> {
                     HistoryDigest digest = acknowledgements
                             .digestsByStore()

@@ -1,5 +1,8 @@
 package com.valmere.escrow.bench.check;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.traffic.Product;
@@ -15,20 +18,26 @@ public record ItemTotals(long[] balances, long[] sold) {
 
     /** Reads the ledger's totals. They are 0 for a product that it does not have. */
     public static ItemTotals readLedger(Chain chain, List<Product> products) {
+        return chain.await(startReading(chain, products));
+    }
+
+    public static CompletableFuture<ItemTotals> startReading(Chain chain, List<Product> products) {
         Map<String, Integer> indexOfSku = HashMap.newHashMap(products.size());
         for (int index = 0; index < products.size(); index++) {
             indexOfSku.put(products.get(index).sku(), index);
         }
         ItemTotals totals = new ItemTotals(products.size());
-        chain.await(new HubApi(chain, 1).scanList("/v1/items", "items", null, item -> {
+        Consumer<JsonNode> consumer = item -> {
             Integer index = indexOfSku.get(item.required("sku").stringValue());
             if (index != null) {
                 long balance = item.required("on_hand").longValue()
                         - item.required("debt").longValue();
                 totals.add(index, balance, item.required("sold").longValue());
             }
-        }));
-        return totals;
+        };
+        return new HubApi(chain, 1)
+                .scanList("/v1/items", "items", null, consumer)
+                .thenApply(_ -> totals);
     }
 
     public void add(int product, long balanceChange, long soldChange) {

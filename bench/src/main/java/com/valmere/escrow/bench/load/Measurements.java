@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /** Latencies, in microseconds, and counts of the sales that were due in a load's measured window. Not thread-safe. */
-public record Measurements(Map<Latency, Histogram> histograms, Map<Counter, Long> counters) {
+public record Measurements(Map<Latency, Histogram> histograms, Map<Counter, Long> counters, TimeSeries series) {
     private static final int SIGNIFICANT_DIGITS = 3;
 
     public enum Latency {
@@ -30,7 +30,7 @@ public record Measurements(Map<Latency, Histogram> histograms, Map<Counter, Long
     }
 
     public Measurements() {
-        this(new EnumMap<>(Latency.class), new EnumMap<>(Counter.class));
+        this(new EnumMap<>(Latency.class), new EnumMap<>(Counter.class), new TimeSeries());
     }
 
     public void recordLatency(Latency latency, long durationNs) {
@@ -58,7 +58,8 @@ public record Measurements(Map<Latency, Histogram> histograms, Map<Counter, Long
         counters.merge(counter, count, Long::sum);
     }
 
-    void addAll(Measurements other) {
+    public void addAll(Measurements other) {
+        series.addAll(other.series);
         other.histograms.forEach((latency, histogram) -> getHistogram(latency).add(histogram));
         other.counters.forEach(this::add);
     }

@@ -33,7 +33,7 @@ final class OutcomeRecorder {
         this.lastAnswerNs = window.measuredFromNs();
     }
 
-    void recordOutcome(TillRequest request, Outcome outcome, long intendedNs, long answeredNs) {
+    void recordOutcome(TillRequest request, Outcome outcome, long intendedNs, long sentNs, long answeredNs) {
         boolean isMeasured = window.isMeasured(intendedNs);
         if (outcome.isAccepted()) {
             result.acknowledgements().addOperation(store, outcome.getPosition(), request, products);
@@ -45,6 +45,7 @@ final class OutcomeRecorder {
         if (!(request.operation() instanceof Operation.Sale sale)) {
             return;
         }
+        measurements.series().recordSale(outcome, intendedNs, sentNs, answeredNs);
         if (window.isMeasured(answeredNs)) {
             measurements.add(Counter.SALES_ANSWERED_IN_WINDOW, 1);
         }

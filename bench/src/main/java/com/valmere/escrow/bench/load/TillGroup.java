@@ -114,9 +114,10 @@ final class TillGroup {
         busyTillCount++;
         TillRequest request = new TillRequest(new Identity(till.name, till.nextSequence++), operation, null, null);
         boolean isReplayed = arrivals.drawBoolean(REPLAY_SHARE);
+        long sentNs = client.getTimeNs();
         endpoint.submit(request)
                 .thenCompose(outcome -> {
-                    recorder.recordOutcome(request, outcome, intendedNs, client.getTimeNs());
+                    recorder.recordOutcome(request, outcome, intendedNs, sentNs, client.getTimeNs());
                     return isReplayed
                             ? endpoint.resubmit(request).thenAccept(replay -> recorder.recordReplay(outcome, replay))
                             : CompletableFuture.completedFuture(null);

@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A new directory that is deleted, with its contents, when it is closed. */
-record ScratchDirectory(Path path) implements AutoCloseable {
-    static ScratchDirectory createIn(Path parentDirectory) throws IOException {
+public record ScratchDirectory(Path path) implements AutoCloseable {
+    public static ScratchDirectory createIn(Path parentDirectory) throws IOException {
         return new ScratchDirectory(Files.createTempDirectory(
-                Files.createDirectories(parentDirectory).toAbsolutePath(), "escrow-peer-"));
+                Files.createDirectories(parentDirectory).toAbsolutePath(), "escrow-bench-"));
     }
 
     @Override

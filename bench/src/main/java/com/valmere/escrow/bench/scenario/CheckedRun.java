@@ -94,15 +94,10 @@ public final class CheckedRun {
 
     /** Adds every error to {@code figures}. Returns how long the hubs took to show the last operation. */
     public Duration checkHubs(Figures figures) {
-        return checkHubs(figures, Set.of());
-    }
-
-    /** The histories of {@code unscannedStores} are checked only through the item totals and the audit. */
-    public Duration checkHubs(Figures figures, Set<Integer> unscannedStores) {
         LoadResult total = awaitLoads();
         progress.accept("Checking " + total.acknowledgements().countOperations() + " operations at the three hubs.");
         figures.getErrors().addAll(total.errors());
         return new HubCheck(chain, total.acknowledgements(), figures.getErrors())
-                .checkAll(initialTotals, traffic.getProducts(), unscannedStores);
+                .checkAll(initialTotals, traffic.getProducts());
     }
 }

@@ -51,7 +51,7 @@ public record PeakScenario(
         return figures;
     }
 
-    static void putLoadFigures(
+    public static void putLoadFigures(
             Figures figures, String prefix, Measurements measurements, FalseRefusals falseRefusals, Duration duration) {
         long saleCount = measurements.getCount(Latency.SALE);
         figures.putCount(prefix + "sales_per_s", measurements.getSalesPerSecond(duration));
@@ -62,14 +62,19 @@ public record PeakScenario(
         figures.putPercentage(prefix + "borrow_pct", measurements.getCount(Latency.SALE_WITH_BORROW), saleCount);
         figures.putDecimal(prefix + "borrow_p50_ms", measurements.getPercentileMs(Latency.SALE_WITH_BORROW, 50));
         figures.putPercentage(prefix + "refusal_pct", measurements.getCount(Counter.REFUSED_SALES), saleCount);
-        figures.putPercentage(
-                prefix + "false_refusal_pct",
-                falseRefusals.saleCount() + measurements.getCount(Counter.FALSE_BALANCE_REFUSALS),
-                saleCount);
+        putFalseRefusals(figures, prefix, measurements, falseRefusals);
         figures.putCount(prefix + "partitioned_sales", measurements.getCount(Latency.SALE_WHILE_PARTITIONED));
         figures.putDecimal(
                 prefix + "partitioned_p99_ms", measurements.getPercentileMs(Latency.SALE_WHILE_PARTITIONED, 99));
         figures.putDecimal(prefix + "recovery_p99_ms", measurements.getPercentileMs(Latency.SALE_IN_RECOVERY, 99));
+    }
+
+    public static void putFalseRefusals(
+            Figures figures, String prefix, Measurements measurements, FalseRefusals falseRefusals) {
+        figures.putPercentage(
+                prefix + "false_refusal_pct",
+                falseRefusals.saleCount() + measurements.getCount(Counter.FALSE_BALANCE_REFUSALS),
+                measurements.getCount(Latency.SALE));
     }
 
     private LoadResult runWindow(Chain chain, CheckedRun run, Traffic traffic, Duration warmup, boolean prefetches) {

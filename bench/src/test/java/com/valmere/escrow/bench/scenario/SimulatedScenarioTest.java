@@ -1,5 +1,9 @@
 package com.valmere.escrow.bench.scenario;
 
+import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.distributed.ResultFiles;
+import com.valmere.escrow.bench.distributed.RunResults;
+import com.valmere.escrow.traffic.OperationMix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,21 +76,34 @@ class SimulatedScenarioTest {
 
     @Test
     void distributedPeakChecksTotalsAgainstEveryResultFile(@TempDir Path directory) throws IOException {
-        DistributedPeak peak = new DistributedPeak(directory, _ -> {});
-        peak.prepareChain(chain, SETTINGS, true);
+        ResultFiles files = new ResultFiles(directory);
+        DistributedRun run =
+                new DistributedRun(chain, SETTINGS, SETTINGS.createTraffic(OperationMix.ALL), files, _ -> {});
+        run.importTraffic();
+        run.saveInitialState();
         Window window = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(10));
-        peak.runGenerator(chain, SETTINGS, List.of(1, 2, 3), window, true, 0);
+        run.runLoad(new StoreGroups(List.of(1), List.of(2, 3)), window, true, 0);
+        assertThat(new RunResults(files).reportPeak().getErrors().getDescriptions())
+                .singleElement()
+                .asString()
+                .contains("no result of 'check'");
 
-        Figures figures = peak.mergeResults(chain);
+        run.saveFinalState();
+        Figures figures = new RunResults(files).reportPeak();
         assertThat(figures.getErrors().getDescriptions()).isEmpty();
         assertThat(figures.getValue("checked_operations")).isPositive();
         assertThat(figures.getValue("p99_ms")).isPositive();
+        assertThat(directory.resolve("seconds.csv")).content().contains("\nall,5,");
 
         Window laterWindow = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(1));
-        peak.runGenerator(chain, SETTINGS, List.of(4), laterWindow, true, 0);
-        assertThatThrownBy(() -> peak.mergeResults(chain)).hasMessageContaining("different runs");
+        run.runLoad(new StoreGroups(List.of(), List.of(4)), laterWindow, true, 0);
+        assertThatThrownBy(() -> new RunResults(files)).hasMessageContaining("different runs");
 
         Files.delete(directory.resolve("load-4.v1.json.gz"));
-        assertThat(peak.mergeResults(chain).getErrors().getCount()).isPositive();
+        run.saveFinalState();
+        assertThat(new RunResults(files).reportPeak().getErrors().getDescriptions())
+                .satisfiesExactly(
+                        error -> assertThat(error).contains("item totals"),
+                        error -> assertThat(error).contains("the hubs archived"));
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.scenario;
 
+import com.valmere.escrow.bench.chain.AuditResult;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.ChainClient;
@@ -46,8 +47,8 @@ record TamperingChain(SimulatedChain chain, Interceptor interceptor) implements 
     }
 
     @Override
-    public List<String> runAudit() {
-        return chain.runAudit();
+    public AuditResult runAudit(boolean comparesSlices) {
+        return chain.runAudit(comparesSlices);
     }
 
     @Override

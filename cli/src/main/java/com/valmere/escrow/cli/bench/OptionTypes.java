@@ -2,6 +2,7 @@ package com.valmere.escrow.cli.bench;
 
 import com.valmere.escrow.cli.Converters;
 import com.valmere.escrow.traffic.SyntheticBaskets;
+import java.math.BigDecimal;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -47,6 +48,17 @@ final class OptionTypes {
         @Override
         public Duration convert(String text) {
             return Duration.ofMillis(Math.round(1_000 * new Converters.NonNegativeNumber().convert(text)));
+        }
+    }
+
+    /** Converts Unix seconds to nanoseconds. */
+    static final class UnixTime implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            if (!text.matches("[1-8]\\d{9}(\\.\\d{1,9})?")) {
+                throw new TypeConversionException("'" + text + "' is not a Unix time in seconds, such as 1800000000");
+            }
+            return new BigDecimal(text).movePointRight(9).longValueExact();
         }
     }
 

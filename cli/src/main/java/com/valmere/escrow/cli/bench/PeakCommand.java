@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
             "Measures a whole chain at the peak rate, with every kind of operation.",
             "The subcommands do the same with load generators on many machines."
         },
-        subcommands = {PeakSteps.Prepare.class, PeakSteps.Backlog.class, PeakSteps.Load.class, PeakSteps.Report.class},
+        subcommands = {PeakSteps.Prepare.class, PeakSteps.Load.class, PeakSteps.Check.class, PeakSteps.Report.class},
         footer = {
             "  escrow bench peak --stores 12",
             "  escrow bench peak --stores 3 --baskets baskets.csv --cut 1,2 --prefetch on"

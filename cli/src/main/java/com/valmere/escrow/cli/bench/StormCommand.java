@@ -1,14 +1,21 @@
 package com.valmere.escrow.cli.bench;
 
 import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.distributed.ResultFiles;
+import com.valmere.escrow.bench.peer.ScratchDirectory;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
-import com.valmere.escrow.bench.scenario.StormFaults;
-import com.valmere.escrow.bench.scenario.StormScenario;
+import com.valmere.escrow.bench.scenario.TrafficSettings;
+import com.valmere.escrow.bench.storm.StormFaults;
+import com.valmere.escrow.bench.storm.StormScenario;
 import com.valmere.escrow.cli.Converters;
 import com.valmere.escrow.cluster.proxy.LinkShape;
+import com.valmere.escrow.traffic.OperationMix;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,8 +23,18 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "storm",
-        description =
-                "Measures how long the hubs take to merge and archive the backlogs of stores that reconnect at once.",
+        description = {
+            "Measures how long the hubs take to merge and archive the backlogs of stores that reconnect at once.",
+            "The subcommands do the same on many machines."
+        },
+        subcommands = {
+            StormStepCommands.Prepare.class,
+            StormStepCommands.Backlog.class,
+            StormStepCommands.Load.class,
+            StormStepCommands.Watch.class,
+            StormStepCommands.Check.class,
+            StormStepCommands.Report.class
+        },
         footer = {
             "  escrow bench storm --stores 12 --cut-stores 4",
             "  escrow bench storm --stores 6 --link-mbit 3 --link-rtt-ms 600"
@@ -38,14 +55,8 @@ final class StormCommand extends ScenarioCommand {
             description = "The stores that are cut off. Default: a sixth of them.")
     private @Nullable Integer cutStoreCount;
 
-    @Option(
-            names = "--backlog",
-            paramLabel = "N",
-            defaultValue = "720000",
-            converter = OptionTypes.PositiveCount.class,
-            description =
-                    "The operations of each cut-off store. Default: ${DEFAULT-VALUE}, six hours at the peak rate.")
-    private int operationCount;
+    @Mixin
+    private BacklogOption backlog;
 
     @Option(
             names = "--link-mbit",
@@ -66,21 +77,17 @@ final class StormCommand extends ScenarioCommand {
     @Option(names = "--cut-hub", description = "Cut off hub 3 too, and choose the stores from its region.")
     private boolean cutsHub;
 
-    @Option(
-            names = "--kill-after-s",
-            paramLabel = "SECONDS",
-            defaultValue = "3",
-            converter = OptionTypes.Seconds.class,
-            description = "When to kill a shard leader and a store leader; 0 for never. Default: ${DEFAULT-VALUE}.")
-    private Duration killDelay;
+    @Mixin
+    private KillOption kill;
+
+    @Mixin
+    private TimeOptions time;
 
     @Option(
-            names = "--duration-s",
-            paramLabel = "SECONDS",
-            defaultValue = "20",
-            converter = OptionTypes.PositiveSeconds.class,
-            description = "How long after the heal latency is measured. Default: ${DEFAULT-VALUE}.")
-    private Duration duration;
+            names = "--results",
+            paramLabel = "DIR",
+            description = "Keep the result files and the CSV tables in this new directory.")
+    private @Nullable Path resultDirectory;
 
     @Mixin
     private PeakTrafficOptions traffic;
@@ -88,9 +95,31 @@ final class StormCommand extends ScenarioCommand {
     @Mixin
     private ChainSelection selection;
 
+    static final class BacklogOption {
+        @Option(
+                names = "--backlog",
+                paramLabel = "N",
+                defaultValue = "720000",
+                converter = OptionTypes.PositiveCount.class,
+                description =
+                        "The operations of each cut-off store. Default: ${DEFAULT-VALUE}, six hours at the peak rate.")
+        int operationCount;
+    }
+
+    static final class KillOption {
+        @Option(
+                names = "--kill-after-s",
+                paramLabel = "SECONDS",
+                defaultValue = "3",
+                converter = OptionTypes.Seconds.class,
+                description = "When to kill a shard leader and a store leader; 0 for never. Default: ${DEFAULT-VALUE}.")
+        Duration delay;
+    }
+
     @Override
     Figures runScenario() throws IOException {
-        try (ProcessChain chain = selection.openChain(storeCount)) {
+        try (ScratchDirectory scratch = ScratchDirectory.createIn(selection.workDirectory);
+                ProcessChain chain = selection.openChain(storeCount)) {
             StormFaults faults = new StormFaults(
                     cutStoreCount != null
                             ? cutStoreCount
@@ -99,9 +128,18 @@ final class StormCommand extends ScenarioCommand {
                                     .size(),
                     new LinkShape(linkRoundTripMs, linkRate),
                     cutsHub,
-                    killDelay);
-            return new StormScenario(traffic.createSettings(chain), operationCount, duration, faults)
-                    .run(chain, this::printProgress);
+                    kill.delay);
+            TrafficSettings settings = traffic.createSettings(chain);
+            ResultFiles files = new ResultFiles(Objects.requireNonNullElse(resultDirectory, scratch.path()));
+            return new StormScenario(backlog.operationCount, time.warmup, time.duration, faults)
+                    .run(
+                            chain,
+                            new DistributedRun(
+                                    chain,
+                                    settings,
+                                    settings.createTraffic(OperationMix.CHECKOUT),
+                                    files,
+                                    this::printProgress));
         }
     }
 }

@@ -9,13 +9,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** Keeps a second process out of a data directory. The operating system releases it when the process dies. */
-final class DataDirectoryLock implements Closeable {
+public final class DataDirectoryLock implements Closeable {
     static final String FILE_NAME = "node.lock";
 
     private final FileChannel channel;
 
     /** Creates {@code dataDirectory} if it is absent. */
-    DataDirectoryLock(Path dataDirectory) throws IOException {
+    public DataDirectoryLock(Path dataDirectory) throws IOException {
         LocalDisk.open(dataDirectory);
         channel =
                 FileChannel.open(dataDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

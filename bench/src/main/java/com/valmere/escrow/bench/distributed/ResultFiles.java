@@ -1,8 +1,5 @@
-package com.valmere.escrow.bench.scenario;
+package com.valmere.escrow.bench.distributed;
 
-import com.valmere.escrow.bench.check.ItemTotals;
-import com.valmere.escrow.bench.load.LoadResult;
-import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;
@@ -17,7 +14,6 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -29,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 
 /** The compressed JSON files through which the steps of a run on many machines pass their results. */
-record ResultFiles(Path directory) {
+public record ResultFiles(Path directory) {
     private static final int FORMAT_VERSION = 1;
     private static final String SUFFIX = ".v" + FORMAT_VERSION + ".json.gz";
     private static final JsonMapper MAPPER = Json.MAPPER
@@ -39,41 +35,20 @@ record ResultFiles(Path directory) {
                     .addDeserializer(Histogram.class, new HistogramDeserializer()))
             .build();
 
-    /** The result of one load generator, whose errors include those of its stores' histories.
-     * {@code mergeMs} is null until they are checked. */
-    record GeneratorResult(
-            TrafficSettings settings,
-            Window window,
-            List<Integer> stores,
-            @Nullable Long mergeMs,
-            LoadResult result) {}
-
-    void writeInitialTotals(ItemTotals totals) throws IOException {
-        writeFile("initial", totals);
-    }
-
-    ItemTotals readInitialTotals() throws IOException {
-        List<ItemTotals> totals = readFiles("initial", ItemTotals.class);
-        if (totals.size() != 1) {
-            throw new CommandException(directory + " must hold the initial" + SUFFIX
-                    + " of 'peak prepare' once, but has " + totals.size());
+    /** Returns the one file of this name. */
+    public <T> T readFile(String name, Class<T> type) throws IOException {
+        List<T> values = readFiles(name + SUFFIX, type);
+        if (values.size() != 1) {
+            throw new CommandException(directory + " must hold " + name + SUFFIX + " once, but has " + values.size());
         }
-        return totals.getFirst();
+        return values.getFirst();
     }
 
-    void writeGeneratorResult(GeneratorResult result) throws IOException {
-        writeFile("load-" + result.stores().getFirst(), result);
+    public void writeTable(String name, List<String> rows) throws IOException {
+        Files.write(directory.resolve(name + ".csv"), rows);
     }
 
-    List<GeneratorResult> readGeneratorResults() throws IOException {
-        List<GeneratorResult> results = readFiles("load-", GeneratorResult.class);
-        if (results.isEmpty()) {
-            throw new CommandException(directory + " holds no result of 'peak load'");
-        }
-        return results;
-    }
-
-    private void writeFile(String name, Object value) throws IOException {
+    public void writeFile(String name, Object value) throws IOException {
         Path file = Files.createDirectories(directory).resolve(name + SUFFIX);
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
             MAPPER.writeValue(output, value);
@@ -81,20 +56,20 @@ record ResultFiles(Path directory) {
     }
 
     /** Searches subdirectories too, so that each machine's output can be copied as it is. */
-    private <T> List<T> readFiles(String namePrefix, Class<T> type) throws IOException {
+    public <T> List<T> readFiles(String namePrefix, Class<T> type) throws IOException {
         List<T> values = new ArrayList<>();
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path file : paths.sorted().toList()) {
                 String name = String.valueOf(file.getFileName());
                 if (name.startsWith(namePrefix) && name.endsWith(SUFFIX)) {
-                    values.add(readFile(file, type));
+                    values.add(parseFile(file, type));
                 }
             }
         }
         return values;
     }
 
-    private static <T> T readFile(Path file, Class<T> type) {
+    private static <T> T parseFile(Path file, Class<T> type) {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             return MAPPER.readValue(input, type);
         } catch (IOException | JacksonException e) {

@@ -1,19 +1,16 @@
-package com.valmere.escrow.bench.scenario;
+package com.valmere.escrow.bench.storm;
 
 import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.bench.scenario.CheckedRun;
 import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.proxy.LinkEnd;
 import com.valmere.escrow.cluster.proxy.LinkShape;
-import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * What a storm does to the chain. On one with link commands, nothing is shaped or killed.
+ * What a storm does to the chain. On one with link commands, nothing is shaped.
  *
  * @param link the shape of the cut-off stores' links
  * @param cutsHub whether the stores are those of one region, and lose its hub with them
@@ -22,8 +19,6 @@ import java.util.function.Consumer;
 public record StormFaults(int cutStoreCount, LinkShape link, boolean cutsHub, Duration killDelay) {
     /** The checks read hub 1, so the storm spares it. */
     private static final int CUT_HUB = 3;
-
-    private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
     List<Integer> selectStores(ProcessChain chain) {
         List<Integer> stores = CheckedRun.listStores(chain).stream()
@@ -59,21 +54,5 @@ public record StormFaults(int cutStoreCount, LinkShape link, boolean cutsHub, Du
         } else {
             chain.getLocalCluster().getLinks().healAll();
         }
-    }
-
-    /** Kills the leaders of {@code store} and of its home shard, and restarts them as a service manager would. */
-    void killLeaders(ProcessChain chain, int store, Consumer<String> progress) throws IOException {
-        if (killDelay.isZero() || chain.hasLinkCommands()) {
-            return;
-        }
-        long killTimeNs = chain.getTimeNs() + killDelay.toNanos();
-        LocalCluster cluster = chain.getLocalCluster();
-        NodeId shardMember = NodeId.ofHub(1, Keys.getHomeShard(store, chain.getShardCount()));
-        List<NodeId> leaders = List.of(chain.findLeader(shardMember), chain.findStoreLeader(store));
-        chain.sleepUntil(killTimeNs);
-        cluster.killNodes(leaders);
-        progress.accept("Killed " + leaders + ".");
-        chain.sleep(RESTART_DELAY);
-        cluster.startNodes(leaders);
     }
 }

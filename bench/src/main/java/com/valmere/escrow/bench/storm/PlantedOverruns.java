@@ -1,57 +1,61 @@
-package com.valmere.escrow.bench.scenario;
+package com.valmere.escrow.bench.storm;
 
+import com.valmere.escrow.bench.backlog.BacklogPlan;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.check.Errors;
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.runtime.NodeId;
-import java.util.ArrayList;
+import com.valmere.escrow.traffic.Traffic;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Items that every cut-off store sells after the hubs have written all their stock off. Each store therefore causes
+ * Items that every cut-off store sells, and whose whole stock the hubs write off during the cut. Each store therefore causes
  * one overrun of a known size for each item.
  */
 final class PlantedOverruns {
-    private static final int ITEM_COUNT = 4;
+    static final int ITEM_COUNT = 4;
     private static final long UNITS_PER_STORE = 5;
-    private static final int CONCURRENT_SALE_COUNT = 16;
 
     private final Chain chain;
     private final HubApi hub;
     private final List<Integer> cutStores;
-    private final String runName;
+
     private final List<String> skus;
 
-    PlantedOverruns(Chain chain, List<Integer> cutStores) {
+    PlantedOverruns(Chain chain, List<Integer> cutStores, long seed) {
         this.chain = chain;
         this.hub = new HubApi(chain, 1);
         this.cutStores = cutStores;
-        this.runName = "storm-" + Long.toString(chain.getTimeNs(), Character.MAX_RADIX);
+
         this.skus = IntStream.range(0, ITEM_COUNT)
-                .mapToObj(item -> runName + "-" + item)
+                .mapToObj(item -> "storm-" + seed + "-" + item)
                 .toList();
     }
 
     void createItems() {
         for (String sku : skus) {
             hub.execute(Call.ofJson("PUT", "/v1/items/" + sku, Map.of("name", sku)));
-            adjustItem(sku, Map.of("quantity", getStock(), "reason", "opening stock", "allocation", "even"));
+            chain.await(
+                    adjustItem(sku, Map.of("quantity", getStock(), "reason", "opening stock", "allocation", "even")));
         }
         hub.waitForPropagation();
     }
 
-    /** The stores must be cut off. */
-    void oversellItems() {
-        skus.forEach(sku -> adjustItem(sku, Map.of("quantity", -getStock(), "reason", "written off")));
-        List<Map<String, ?>> lines = new ArrayList<>();
-        skus.forEach(sku -> lines.add(Map.of("sku", sku, "quantity", UNITS_PER_STORE)));
-        Call sale = Call.ofJson("POST", "/v1/sales", Map.of("till", runName, "sequence", 1, "lines", lines));
-        hub.runAll(cutStores.size(), CONCURRENT_SALE_COUNT, index -> sendSale(cutStores.get(index), sale));
+    /** Returns a backlog whose first sale takes a store's whole slices of the items. */
+    BacklogPlan createPlan(Traffic traffic, long operationCount) {
+        return new BacklogPlan(traffic, operationCount, skus, UNITS_PER_STORE);
+    }
+
+    /** The stores must be cut off. Repeating it changes nothing. */
+    void writeOffItems() {
+        hub.runAll(
+                skus.size(),
+                skus.size(),
+                index -> adjustItem(skus.get(index), Map.of("quantity", -getStock(), "reason", "written off")));
     }
 
     /** Returns whether {@code readHub} shows all the overruns as compensated. */
@@ -89,20 +93,8 @@ final class PlantedOverruns {
         return quantity + " of " + sku + " at store " + store;
     }
 
-    private CompletableFuture<Void> sendSale(int store, Call sale) {
-        return chain.getClients()
-                .getFirst()
-                .send(NodeId.ofStore(store, 1), sale)
-                .thenCompose(reply -> {
-                    if (!reply.isSuccess() && !reply.isRetryable()) {
-                        throw new CommandException("store " + store + " did not sell its slices: " + reply);
-                    }
-                    return reply.isSuccess() ? CompletableFuture.completedFuture(null) : sendSale(store, sale);
-                });
-    }
-
-    private void adjustItem(String sku, Map<String, ?> fields) {
-        hub.execute(Call.ofJson("POST", "/v1/items/" + sku + "/adjustments", fields)
+    private CompletableFuture<JsonNode> adjustItem(String sku, Map<String, ?> fields) {
+        return hub.send(Call.ofJson("POST", "/v1/items/" + sku + "/adjustments", fields)
                 .withIdempotencyKey(sku + fields.get("quantity")));
     }
 

@@ -1,0 +1,157 @@
+package com.valmere.escrow.bench.backlog;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.snapshot.SnapshotStore;
+import com.valmere.escrow.replication.snapshot.SnapshotWriter;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Network;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.StoreCommand;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * The production state machine on the data directory of a stopped store node. Commands are applied without the Raft
+ * log, and take effect with {@link #commitSnapshot}. Confined to the event loop of its context.
+ *
+ * <p>The three replicas of a store reach the same state without talking to each other, provided that the store was
+ * partitioned and idle for a few seconds before the first of them stopped. Their logs then differ only in the empty
+ * entries of elections and in progress commands, which no other node has acted on. Each replica applies its log up to
+ * the last other command, committed or not, and drops the rest.
+ */
+final class OfflineReplica implements Closeable {
+    /** The snapshot's index and term exceed those of the base entry by more than any dropped entry's do. */
+    private static final int SKIPPED_ENTRY_COUNT = 1_000;
+
+    private final NodeContext context;
+    private final RaftLog log;
+    private final SnapshotStore snapshots;
+    private final StoreStateMachine stateMachine;
+    private final DirectoryReplica directory;
+    private final long baseIndex;
+    private final StoreCommand baseCommand;
+
+    /** The directory of allowances subscribes to a channel, and is sent nothing. */
+    static final class NoNetwork implements Network {
+        @Override
+        public void send(NodeId recipient, Channel channel, ByteString payload) {
+            throw new IllegalStateException("an offline replica cannot send to " + recipient);
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void subscribe(Channel channel, MessageHandler handler) {}
+
+        @Override
+        public void addDisconnectListener(Consumer<NodeId> listener) {}
+    }
+
+    OfflineReplica(NodeContext context) throws IOException {
+        this.context = context;
+        log = RaftLog.open(context.disk(), 0);
+        snapshots = new SnapshotStore(context.disk());
+        directory = new DirectoryReplica(context);
+        stateMachine = new StoreStateMachine(
+                context.id().group(),
+                context.shardCount(),
+                new LogFiles(context.disk().openDirectory(Replica.STATE_DIRECTORY), LogSettings.DEFAULT, failure -> {
+                    throw failure;
+                }));
+        baseIndex = findBaseIndex();
+        baseCommand = StoreCommand.parseFrom(
+                log.readEntry(baseIndex).getCommandsList().getLast());
+
+        long snapshotIndex = snapshots.loadManifest().getIndex();
+        snapshots.restoreState(stateMachine);
+        for (long index = snapshotIndex + 1; index <= baseIndex; index++) {
+            for (ByteString command : log.readEntry(index).getCommandsList()) {
+                stateMachine.apply(index, command);
+            }
+        }
+        for (int shard = 1; shard <= context.shardCount(); shard++) {
+            if (getState().getSession(shard).isLive()) {
+                throw new CommandException(context.id() + " is not partitioned from shard " + shard);
+            }
+        }
+    }
+
+    StoreState getState() {
+        return stateMachine.getState();
+    }
+
+    /**
+     * Applies {@code attempt} with the roaming allowance that a leader would add.
+     *
+     * @param ageMs how long before the cut the operation is dated, so that no history lies in the future
+     */
+    Result applyAttempt(Attempt.Builder attempt, long ageMs) {
+        if (attempt.getRequest().getRedeemPoints() > 0) {
+            long accountKey = attempt.getRequest().getAccountKey();
+            attempt.setAllowance(directory.getAllowance(accountKey))
+                    .setDirectoryIndex(directory.getLedgerIndex(getState().getShard(accountKey)));
+        }
+        StoreCommand command = StoreCommand.newBuilder()
+                .setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
+                .setWallTimeMs(baseCommand.getWallTimeMs() - ageMs)
+                .setRetentionTimeMs(baseCommand.getRetentionTimeMs())
+                .setAttempt(attempt)
+                .build();
+        return stateMachine.apply(baseIndex + SKIPPED_ENTRY_COUNT, command.toByteString());
+    }
+
+    /** Makes the state the node's durable snapshot. Completes with a hash of its event log files and its slices. */
+    CompletableFuture<Long> commitSnapshot() throws IOException {
+        int term = log.getEntryTerm(baseIndex) + SKIPPED_ENTRY_COUNT;
+        // At its next start, the node replaces its log, which does not contain the snapshot's entry.
+        log.setTermAndVote(term, 0);
+        log.flush();
+        return new SnapshotWriter(context, snapshots, stateMachine)
+                .writeSnapshot(baseIndex + SKIPPED_ENTRY_COUNT, term)
+                .thenApply(_ -> hashState());
+    }
+
+    @Override
+    public void close() throws IOException {
+        getState().getLog().closeLog();
+        log.close();
+    }
+
+    private long findBaseIndex() throws IOException {
+        for (long index = log.getLastIndex(); index > log.getBaseIndex(); index--) {
+            for (ByteString command : log.readEntry(index).getCommandsList()) {
+                if (!StoreCommand.parseFrom(command).hasProgress()) {
+                    return index;
+                }
+            }
+        }
+        throw new CommandException("the Raft log of " + context.id() + " has no command since its last backlog");
+    }
+
+    private long hashState() {
+        LongStream blockChecksums = snapshots.getManifest().getStateFilesList().stream()
+                .flatMap(file -> file.getBlockChecksumsList().stream())
+                .mapToLong(Integer::longValue);
+        LongStream sliceDigests =
+                getState().computeSliceDigests(context.id().group()).stream().mapToLong(SliceDigest::digest);
+        return LongStream.concat(blockChecksums, sliceDigests)
+                .reduce(0, (hash, value) -> HashCommon.murmurHash3(hash + value));
+    }
+}

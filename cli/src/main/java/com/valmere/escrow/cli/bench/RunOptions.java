@@ -1,0 +1,41 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.distributed.ResultFiles;
+import com.valmere.escrow.bench.scenario.TrafficSettings;
+import com.valmere.escrow.traffic.OperationMix;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that every step of a run on many machines takes, and must be given alike. */
+final class RunOptions {
+    @Option(names = "--dir", paramLabel = "DIR", required = true, description = "The running deployment.")
+    private Path directory;
+
+    @Option(names = "--results", paramLabel = "DIR", required = true, description = "Where this run's files go.")
+    private Path resultDirectory;
+
+    @Mixin
+    private PeakTrafficOptions traffic;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            converter = OptionTypes.PositiveCount.class,
+            description = "The threads that send requests. Default: half the cores, at most 8.")
+    private int threadCount = ChainSelection.DEFAULT_THREAD_COUNT;
+
+    ProcessChain openChain() throws IOException {
+        return new ProcessChain(directory, threadCount);
+    }
+
+    DistributedRun createRun(ProcessChain chain, OperationMix mix, Consumer<String> progress) throws IOException {
+        TrafficSettings settings = traffic.createSettings(chain);
+        return new DistributedRun(
+                chain, settings, settings.createTraffic(mix), new ResultFiles(resultDirectory), progress);
+    }
+}

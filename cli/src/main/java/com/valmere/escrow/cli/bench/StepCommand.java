@@ -1,0 +1,95 @@
+package com.valmere.escrow.cli.bench;
+
+import com.valmere.escrow.bench.chain.Hosts;
+import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.bench.check.Errors;
+import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.scenario.Figures;
+import com.valmere.escrow.traffic.OperationMix;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One step of a run on many machines. */
+abstract class StepCommand extends ScenarioCommand {
+    @Mixin
+    private RunOptions options;
+
+    /** The option of every {@code prepare}. */
+    static final class ImportOption {
+        @Option(names = "--skip-import", description = "An earlier run has imported the same catalog and accounts.")
+        private boolean skipsImport;
+
+        Figures importTraffic(DistributedRun run) {
+            Figures figures = createFigures("prepare", run, new Errors());
+            long startNs = run.chain().getTimeNs();
+            if (!skipsImport) {
+                run.importTraffic();
+            }
+            figures.putDecimal("import_s", (run.chain().getTimeNs() - startNs) / 1e9);
+            return figures;
+        }
+    }
+
+    /** The options of every {@code load}. */
+    static final class LoadOptions {
+        @Option(
+                names = "--host",
+                paramLabel = "HOST",
+                required = true,
+                description = "This machine, as 'init' was given it. It sells at a third of the stores that it hosts.")
+        String host;
+
+        @Mixin
+        TimeOptions time;
+
+        @Option(
+                names = "--scanned-stores",
+                paramLabel = "N",
+                converter = OptionTypes.Count.class,
+                description =
+                        "Read back the histories of only this many of the stores. The others are checked through counts, totals and the audit. Default: all.")
+        int scannedStoreCount = Integer.MAX_VALUE;
+
+        List<Integer> listStores(ProcessChain chain) {
+            return new Hosts(chain.getDeployment()).listLoadedStores(host);
+        }
+    }
+
+    /** The option of the scenarios whose links something else cuts. */
+    static final class CutOption {
+        @Option(
+                names = "--cut-hosts",
+                paramLabel = "HOST",
+                split = ",",
+                required = true,
+                description = "The store hosts that you cut off from the hubs.")
+        private Set<String> hosts;
+
+        List<Integer> listStores(ProcessChain chain) {
+            return new Hosts(chain.getDeployment()).listStoresOn(hosts);
+        }
+    }
+
+    abstract Figures runStep(ProcessChain chain, DistributedRun run) throws IOException;
+
+    OperationMix getMix() {
+        return OperationMix.ALL;
+    }
+
+    @Override
+    final Figures runScenario() throws IOException {
+        try (ProcessChain chain = options.openChain()) {
+            return runStep(chain, options.createRun(chain, getMix(), this::printProgress));
+        }
+    }
+
+    static Figures createFigures(String step, DistributedRun run, Errors errors) {
+        Figures figures =
+                new Figures(step, run.settings().seed(), run.settings().storeCount());
+        figures.getErrors().addAll(errors);
+        return figures;
+    }
+}
