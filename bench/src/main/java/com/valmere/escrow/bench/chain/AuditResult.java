@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.chain;
 import com.valmere.escrow.hub.archive.audit.HubAudit;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * The outcome of an audit.
  *

@@ -77,14 +77,17 @@ public final class HubApi {
     }
 
     /** Returns what each store holds of an item, with 0 as the default. */
-    public Int2LongMap readSlices(String sku) {
-        Int2LongMap slices = new Int2LongOpenHashMap();
-        for (JsonNode slice : execute(Call.ofGet("/v1/items/" + ApiClient.encodePathSegment(sku) + "/slices"))
-                .required("slices")) {
-            slices.put(
-                    slice.required("store").intValue(), slice.required("held").longValue());
-        }
-        return slices;
+    public CompletableFuture<Int2LongMap> readSlices(String sku) {
+        return send(Call.ofGet("/v1/items/" + ApiClient.encodePathSegment(sku) + "/slices"))
+                .thenApply(page -> {
+                    Int2LongMap slices = new Int2LongOpenHashMap();
+                    for (JsonNode slice : page.required("slices")) {
+                        slices.put(
+                                slice.required("store").intValue(),
+                                slice.required("held").longValue());
+                    }
+                    return slices;
+                });
     }
 
     /** Passes the elements that follow {@code after} to {@code consumer}, in order, on some client's thread. */

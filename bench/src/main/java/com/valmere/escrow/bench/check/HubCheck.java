@@ -36,12 +36,11 @@ public final class HubCheck {
         this.errors = errors;
     }
 
-    /** Runs every check, and returns how long the hubs took to merge and archive the last operation. */
-    public Duration checkAll(ItemTotals initial, List<Product> products) {
+    /** Runs every check but the audit, and returns how long the hubs took to merge and archive the last operation. */
+    public Duration checkOperations(ItemTotals initial, List<Product> products) {
         Duration mergeTime = waitUntilMerged();
         checkHistories(Set.of());
         checkTotals(initial, products);
-        runAudit();
         return mergeTime;
     }
 
@@ -94,10 +93,6 @@ public final class HubCheck {
 
     private void checkTotals(ItemTotals initial, List<Product> products) {
         ItemTotals.readLedger(chain, products).checkAgainst(initial, acknowledgements.totals(), products, errors);
-    }
-
-    private void runAudit() {
-        chain.runAudit(true).findings().forEach(finding -> errors.add("audit: " + finding));
     }
 
     private List<JsonNode> listLaggingStores(HubApi hub) {

@@ -1,14 +1,16 @@
 package com.valmere.escrow.bench.check;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
+import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.traffic.Product;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 
 /** For each product, by index: its balance ({@code on_hand - debt}) and its units sold, or the changes of both. */
 public record ItemTotals(long[] balances, long[] sold) {
@@ -16,7 +18,7 @@ public record ItemTotals(long[] balances, long[] sold) {
         this(new long[productCount], new long[productCount]);
     }
 
-    /** Reads the ledger's totals. They are 0 for a product that it does not have. */
+    /** Reads the ledger's totals. It must have the products. */
     public static ItemTotals readLedger(Chain chain, List<Product> products) {
         return chain.await(startReading(chain, products));
     }
@@ -35,9 +37,14 @@ public record ItemTotals(long[] balances, long[] sold) {
                 totals.add(index, balance, item.required("sold").longValue());
             }
         };
-        return new HubApi(chain, 1)
-                .scanList("/v1/items", "items", null, consumer)
-                .thenApply(_ -> totals);
+        HubApi hub = new HubApi(chain, 1);
+        CompletableFuture<Void> reading = products.size() == 1
+                ? hub.send(Call.ofGet("/v1/items/"
+                                + ApiClient.encodePathSegment(
+                                        products.getFirst().sku())))
+                        .thenAccept(consumer)
+                : hub.scanList("/v1/items", "items", null, consumer);
+        return reading.thenApply(_ -> totals);
     }
 
     public void add(int product, long balanceChange, long soldChange) {

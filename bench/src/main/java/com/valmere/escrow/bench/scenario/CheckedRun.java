@@ -66,17 +66,18 @@ public final class CheckedRun {
 
     /** Waits until the hubs show each of {@code stores} in {@code mode}. */
     public void waitForMode(List<Integer> stores, String mode) {
-        HubApi hub = new HubApi(chain, 1);
-        Set<Integer> selection = Set.copyOf(stores);
-        boolean isReached = hub.waitUntil(
-                MODE_TIMEOUT,
-                () -> hub.readList("/v1/stores", "stores").stream()
-                        .filter(store ->
-                                selection.contains(store.required("store").intValue()))
-                        .allMatch(store -> store.required("mode").stringValue().equals(mode)));
-        if (!isReached) {
+        if (!new HubApi(chain, 1).waitUntil(MODE_TIMEOUT, () -> isInMode(stores, mode))) {
             throw new CommandException("not every store is " + mode + " after " + MODE_TIMEOUT.toSeconds() + " s");
         }
+    }
+
+    boolean isInMode(List<Integer> stores, String mode) {
+        Set<Integer> selection = Set.copyOf(stores);
+        return new HubApi(chain, 1)
+                .readList("/v1/stores", "stores").stream()
+                        .filter(store ->
+                                selection.contains(store.required("store").intValue()))
+                        .allMatch(store -> store.required("mode").stringValue().equals(mode));
     }
 
     /** Returns the sum of all loads, once they have ended. */
@@ -94,10 +95,21 @@ public final class CheckedRun {
 
     /** Adds every error to {@code figures}. Returns how long the hubs took to show the last operation. */
     public Duration checkHubs(Figures figures) {
+        Duration mergeTime = checkOperations(figures);
+        runAudit(chain, figures);
+        return mergeTime;
+    }
+
+    static void runAudit(Chain chain, Figures figures) {
+        chain.runAudit(true).findings().forEach(finding -> figures.getErrors().add("audit: " + finding));
+    }
+
+    /** The same without the audit, whose duration grows with all history that the chain has. */
+    Duration checkOperations(Figures figures) {
         LoadResult total = awaitLoads();
         progress.accept("Checking " + total.acknowledgements().countOperations() + " operations at the three hubs.");
         figures.getErrors().addAll(total.errors());
         return new HubCheck(chain, total.acknowledgements(), figures.getErrors())
-                .checkAll(initialTotals, traffic.getProducts());
+                .checkOperations(initialTotals, traffic.getProducts());
     }
 }

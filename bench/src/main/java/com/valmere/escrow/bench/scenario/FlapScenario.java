@@ -1,16 +1,11 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.bench.chain.Chain;
-import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements;
-import com.valmere.escrow.bench.load.Measurements.Counter;
-import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.traffic.OperationMix;
-import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,18 +23,14 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
     private static final Duration MAX_INTERVAL = Duration.ofSeconds(7);
     private static final Duration TICK = Duration.ofMillis(100);
 
-    /** Slices are read of every best seller and of ever fewer slow sellers: about 220 of 400,000 items. */
-    private static final int SAMPLE_DENSITY = 20;
-
     public Figures run(Chain chain, Consumer<String> progress) throws IOException {
         Figures figures = new Figures("flap", settings.seed(), chain.getStoreCount());
         Traffic traffic = settings.createTraffic(OperationMix.ALL);
         CheckedRun run = CheckedRun.importAndStart(chain, traffic, progress);
-        HubApi hub = new HubApi(chain, 1);
+
         StoreGroups groups = StoreGroups.ofChain(chain.getStoreCount());
         chain.await(run.startLoad(CheckedRun.listStores(chain), CheckedRun.createWindow(chain, warmup, Duration.ZERO)));
-        double initialSliceRatio = readSliceRatio(hub, traffic.getProducts(), groups);
-        long initialEpochCount = readEpochCount(hub);
+        FlapState initial = FlapState.read(chain, traffic.getProducts(), groups);
 
         progress.accept("Flapping the links of " + groups.affected().size() + " stores.");
         Window window = CheckedRun.createWindow(chain, Duration.ofSeconds(2), duration);
@@ -51,17 +42,9 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         Measurements control = chain.await(controlLoad).measurements();
         run.waitForMode(groups.affected(), "connected");
 
-        Measurements measurements = flapping.measurements();
-        figures.putCount("flapping_stores", groups.affected().size());
         figures.putCount("cuts", cutCount);
-        figures.putCount("epochs", readEpochCount(hub) - initialEpochCount);
-        figures.putDecimal("slice_ratio", readSliceRatio(hub, traffic.getProducts(), groups) / initialSliceRatio);
-        figures.putDecimal("p99_ms", measurements.getPercentileMs(Latency.SALE, 99));
-        figures.putDecimal("control_p99_ms", control.getPercentileMs(Latency.SALE, 99));
-        figures.putPercentage(
-                "false_refusal_pct",
-                run.countFalseRefusals(flapping).saleCount() + measurements.getCount(Counter.FALSE_BALANCE_REFUSALS),
-                measurements.getCount(Latency.SALE));
+        FlapState.read(chain, traffic.getProducts(), groups)
+                .putFigures(figures, initial, flapping.measurements(), control, run.countFalseRefusals(flapping));
         run.checkHubs(figures);
         figures.putCount(
                 "checked_operations", run.awaitLoads().acknowledgements().countOperations());
@@ -93,26 +76,5 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         }
         chain.setCut(stores, false);
         return cutCount;
-    }
-
-    /** Sums shares of the initial stock, so that an item counted in grams weighs no more than another. */
-    private static double readSliceRatio(HubApi hub, List<Product> products, StoreGroups groups) {
-        double affectedShare = 0;
-        double unaffectedShare = 0;
-        for (int index = 0; index < products.size(); index += 1 + index / SAMPLE_DENSITY) {
-            Product product = products.get(index);
-            Int2LongMap slices = hub.readSlices(product.sku());
-            affectedShare +=
-                    (double) groups.affected().stream().mapToLong(slices::get).sum() / product.stock();
-            unaffectedShare +=
-                    (double) groups.unaffected().stream().mapToLong(slices::get).sum() / product.stock();
-        }
-        return affectedShare / unaffectedShare;
-    }
-
-    private static long readEpochCount(HubApi hub) {
-        return hub.readList("/v1/stores", "stores").stream()
-                .mapToLong(store -> store.required("epoch").longValue())
-                .sum();
     }
 }

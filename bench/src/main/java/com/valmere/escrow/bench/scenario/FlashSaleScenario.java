@@ -7,6 +7,8 @@ import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
 import com.valmere.escrow.bench.load.Window;
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;
@@ -24,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,10 +34,22 @@ import tools.jackson.databind.JsonNode;
  * the stores, and constant for {@code duration}.
  *
  * @param timeBeforeCut how long the allocation policy sees the sale before a cut; an even split is cut at once
+ * @param schedule if present, there is one round, and something else cuts and heals the stores
  */
 public record FlashSaleScenario(
-        long seed, long unitCount, Duration duration, Duration timeBeforeCut, List<Round> rounds) {
+        long seed,
+        long unitCount,
+        Duration duration,
+        Duration timeBeforeCut,
+        List<Round> rounds,
+        @Nullable Schedule schedule) {
     private static final double ZIPF_EXPONENT = 0.8;
+
+    /**
+     * The sale starts at {@code startNs}. The stores must be cut {@code timeBeforeCut} later, or for an even split between
+     * the launch of the item and the start, and healed a few seconds after the end.
+     */
+    public record Schedule(long startNs, List<Integer> cutStores) {}
 
     /** Each round has an item of its own. In all but the first two, a sixth of the stores are cut off until the end. */
     public enum Round {
@@ -86,12 +101,16 @@ public record FlashSaleScenario(
         }
     }
 
-    public Figures run(Chain chain, Consumer<String> progress) {
+    /** @param audits whether an audit follows the last round */
+    public Figures run(Chain chain, boolean audits, Consumer<String> progress) {
         Figures figures = new Figures("flash-sale", seed, chain.getStoreCount());
         figures.putCount("units", unitCount);
         for (Round round : rounds) {
             progress.accept("Round " + round + ": " + round.attemptsPerUnit * unitCount + " attempts.");
             runRound(chain, round, figures, progress);
+        }
+        if (audits) {
+            CheckedRun.runAudit(chain, figures);
         }
         return figures;
     }
@@ -108,35 +127,42 @@ public record FlashSaleScenario(
                 new Members(0, storeCount),
                 OperationMix.SALES_ONLY);
         CheckedRun run = new CheckedRun(chain, traffic, progress);
-        StoreGroups groups = StoreGroups.ofChain(storeCount);
+        StoreGroups groups = schedule == null
+                ? StoreGroups.ofChain(storeCount)
+                : StoreGroups.partitionStores(CheckedRun.listStores(chain), schedule.cutStores());
         List<Integer> cutStores = round.hasCut() ? groups.affected() : List.of();
         List<Integer> busyStores = round.isDeserted() ? groups.unaffected() : CheckedRun.listStores(chain);
         long initialHubWork = readHubWork(hub);
 
         if (round.isEvenSplit()) {
-            chain.setCut(cutStores, true);
+            setCut(chain, cutStores, true);
         }
-        Window window = CheckedRun.createWindow(chain, Duration.ZERO, duration);
+        Window window = createWindow(chain, progress);
         CompletableFuture<LoadResult> load =
                 run.startLoad(busyStores, createDemand(round, busyStores, storeCount, 1), window, false);
         if (round == Round.EMPTIED) {
             Pacing earlyDemand =
                     createDemand(round, cutStores, storeCount, (double) cutStores.size() / busyStores.size());
             chain.await(run.startLoad(
-                    cutStores, earlyDemand, CheckedRun.createWindow(chain, Duration.ZERO, timeBeforeCut), false));
+                    cutStores, earlyDemand, Window.of(window.startNs(), Duration.ZERO, timeBeforeCut), false));
         }
         if (round.hasCut() && !round.isEvenSplit()) {
             chain.sleepUntil(window.startNs() + timeBeforeCut.toNanos());
-            chain.setCut(cutStores, true);
+            setCut(chain, cutStores, true);
         }
         LoadResult result = chain.await(load);
-        long cutOffUnits =
-                cutStores.stream().mapToLong(hub.readSlices(sku)::get).sum();
+        long cutOffUnits = cutStores.stream()
+                .mapToLong(chain.await(hub.readSlices(sku))::get)
+                .sum();
+        if (schedule != null && !run.isInMode(cutStores, "partitioned")) {
+            figures.getErrors()
+                    .add("round " + round + ": not all of " + cutStores.size() + " stores were cut off at its end");
+        }
         if (round.hasCut()) {
-            chain.setCut(cutStores, false);
+            setCut(chain, cutStores, false);
             run.waitForMode(cutStores, "connected");
         }
-        run.checkHubs(figures);
+        run.checkOperations(figures);
 
         JsonNode item = hub.execute(Call.ofGet("/v1/items/" + sku));
         long soldCount = item.required("sold").longValue();
@@ -155,6 +181,24 @@ public record FlashSaleScenario(
                 unitCount);
         figures.putDecimal(round + "_p99_ms", result.measurements().getPercentileMs(Latency.SALE, 99));
         figures.putCount(round + "_hub_work", readHubWork(hub) - initialHubWork);
+    }
+
+    private Window createWindow(Chain chain, Consumer<String> progress) {
+        if (schedule == null) {
+            return CheckedRun.createWindow(chain, Duration.ZERO, duration);
+        }
+        long remainingNs = schedule.startNs() - chain.getTimeNs();
+        if (remainingNs < 0) {
+            throw new CommandException("the start time passed before the item was launched; choose a later one");
+        }
+        progress.accept("Launched the item. Selling in %.1f s.".formatted(remainingNs / 1e9));
+        return Window.of(schedule.startNs(), Duration.ZERO, duration);
+    }
+
+    private void setCut(Chain chain, List<Integer> stores, boolean isCut) {
+        if (schedule == null) {
+            chain.setCut(stores, isCut);
+        }
     }
 
     private void launchItem(HubApi hub, String sku, boolean isEvenSplit) {

@@ -1,17 +1,17 @@
 package com.valmere.escrow.bench.scenario;
 
-import com.valmere.escrow.bench.distributed.DistributedRun;
-import com.valmere.escrow.bench.distributed.ResultFiles;
-import com.valmere.escrow.bench.distributed.RunResults;
-import com.valmere.escrow.traffic.OperationMix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.SimulatedChain;
+import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.distributed.ResultFiles;
+import com.valmere.escrow.bench.distributed.RunResults;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.FlashSaleScenario.Round;
 import com.valmere.escrow.bench.scenario.PeakScenario.Prefetch;
+import com.valmere.escrow.traffic.OperationMix;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +43,8 @@ class SimulatedScenarioTest {
     void flashSaleSellsOutWithinTheBound() {
         List<Round> rounds = List.of(Round.CONNECTED, Round.DESERTED, Round.BUSY_EVEN);
 
-        Figures figures = new FlashSaleScenario(1, 600, Duration.ofSeconds(60), Duration.ofSeconds(5), rounds)
-                .run(chain, _ -> {});
+        Figures figures = new FlashSaleScenario(1, 600, Duration.ofSeconds(60), Duration.ofSeconds(5), rounds, null)
+                .run(chain, true, _ -> {});
 
         assertThat(figures.getErrors().getDescriptions()).isEmpty();
         assertThat(figures.getValue("connected_sold")).isEqualTo(600);

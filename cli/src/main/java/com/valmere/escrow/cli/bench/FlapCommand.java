@@ -9,7 +9,16 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "flap",
-        description = "Sells at the peak rate while the links of some stores go down and up every 1 to 7 s.",
+        description = {
+            "Sells at the peak rate while the links of some stores go down and up every 1 to 7 s.",
+            "The subcommands do the same on many machines, whose links you cut."
+        },
+        subcommands = {
+            FlapStepCommands.Prepare.class,
+            FlapStepCommands.Load.class,
+            FlapStepCommands.Check.class,
+            FlapStepCommands.Report.class
+        },
         footer = "  escrow bench flap --stores 12 --duration-s 600")
 final class FlapCommand extends ScenarioCommand {
     @Mixin

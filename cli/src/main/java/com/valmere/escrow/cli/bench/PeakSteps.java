@@ -43,13 +43,8 @@ final class PeakSteps {
         @Mixin
         private LoadOptions load;
 
-        @Option(
-                names = "--start-at",
-                paramLabel = "UNIX_SECONDS",
-                required = true,
-                converter = OptionTypes.UnixTime.class,
-                description = "When the warm-up starts. The machines' clocks must agree.")
-        private long startNs;
+        @Mixin
+        private StartOption start;
 
         @Option(names = "--no-prefetch", description = "Tills do not announce redemptions.")
         private boolean omitsPrefetches;
@@ -58,7 +53,7 @@ final class PeakSteps {
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
             return run.runLoad(
                     new StoreGroups(List.of(), load.listStores(chain)),
-                    Window.of(startNs, load.time.warmup, load.time.duration),
+                    Window.of(start.timeNs, load.time.warmup, load.time.duration),
                     !omitsPrefetches,
                     load.scannedStoreCount);
         }

@@ -58,6 +58,17 @@ abstract class StepCommand extends ScenarioCommand {
         }
     }
 
+    /** The option of a {@code load} that has no other fixed time. */
+    static final class StartOption {
+        @Option(
+                names = "--start-at",
+                paramLabel = "UNIX_SECONDS",
+                required = true,
+                converter = OptionTypes.UnixTime.class,
+                description = "When the warm-up starts. The machines' clocks must agree.")
+        long timeNs;
+    }
+
     /** The option of the scenarios whose links something else cuts. */
     static final class CutOption {
         @Option(

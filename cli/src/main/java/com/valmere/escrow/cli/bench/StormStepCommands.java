@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli.bench;
 
-import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.chain.Hosts;
+import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.load.Window;

@@ -1,0 +1,73 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
+import com.valmere.escrow.bench.load.Measurements;
+import com.valmere.escrow.bench.load.Measurements.Latency;
+import com.valmere.escrow.traffic.Product;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What flapping may change at the hubs.
+ *
+ * @param sliceRatio the flapping stores' slices over the others', on a sample of items
+ * @param epochCount the sum of all stores' epochs
+ */
+public record FlapState(List<Integer> flappingStores, double sliceRatio, long epochCount) {
+    /** Slices are read of every best seller and of ever fewer slow sellers: about 220 of 400,000 items. */
+    private static final int SAMPLE_DENSITY = 20;
+
+    private static final int CONCURRENT_READ_COUNT = 8;
+
+    public static FlapState read(Chain chain, List<Product> products, StoreGroups groups) {
+        HubApi hub = new HubApi(chain, 1);
+        List<Product> sample = IntStream.iterate(
+                        0, index -> index < products.size(), index -> index + 1 + index / SAMPLE_DENSITY)
+                .mapToObj(products::get)
+                .toList();
+        // Shares of the initial stock, so that an item counted in grams weighs no more than another.
+        double[] affectedShares = new double[sample.size()];
+        double[] unaffectedShares = new double[sample.size()];
+        hub.runAll(
+                sample.size(),
+                CONCURRENT_READ_COUNT,
+                index -> hub.readSlices(sample.get(index).sku()).thenAccept(slices -> {
+                    double stock = (double) sample.get(index).stock();
+                    affectedShares[index] = (double) groups.affected().stream()
+                                    .mapToLong(slices::get)
+                                    .sum()
+                            / stock;
+                    unaffectedShares[index] = (double) groups.unaffected().stream()
+                                    .mapToLong(slices::get)
+                                    .sum()
+                            / stock;
+                }));
+        long epochCount = hub.readList("/v1/stores", "stores").stream()
+                .mapToLong(store -> store.required("epoch").longValue())
+                .sum();
+        return new FlapState(
+                groups.affected(),
+                Arrays.stream(affectedShares).sum()
+                        / Arrays.stream(unaffectedShares).sum(),
+                epochCount);
+    }
+
+    /** Adds the figures of a run that began in {@code initial} and ended in this state. */
+    public void putFigures(
+            Figures figures,
+            FlapState initial,
+            Measurements flapping,
+            Measurements control,
+            FalseRefusals falseRefusals) {
+        figures.putCount("flapping_stores", flappingStores.size());
+        figures.putCount("epochs", epochCount - initial.epochCount);
+        figures.putDecimal("slice_ratio", sliceRatio / initial.sliceRatio);
+        figures.putDecimal("p99_ms", flapping.getPercentileMs(Latency.SALE, 99));
+        figures.putDecimal("control_p99_ms", control.getPercentileMs(Latency.SALE, 99));
+        figures.putCount("partitioned_sales", flapping.getCount(Latency.SALE_WHILE_PARTITIONED));
+        PeakScenario.putFalseRefusals(figures, "", flapping, falseRefusals);
+    }
+}
