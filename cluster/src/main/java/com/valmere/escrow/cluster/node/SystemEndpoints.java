@@ -16,6 +16,11 @@ import java.util.function.Supplier;
 
 /** The endpoints that every node serves. */
 final class SystemEndpoints {
+    /** Loaded at the first request, and shared by all, because a client without a token may leave many unread. */
+    private static final class OpenApiFile {
+        static final HttpResponse RESPONSE = createResponse("application/yaml", readOpenApiFile());
+    }
+
     private SystemEndpoints() {}
 
     static void register(Routes routes, BooleanSupplier isReady, PrometheusMetrics metrics) {
@@ -27,7 +32,7 @@ final class SystemEndpoints {
                 () -> isReady.getAsBoolean()
                         ? HttpResponse.ofJson(200, Map.of("status", "ready"))
                         : new Problem(503, "not_ready", "the node is catching up or shutting down").toResponse());
-        addGet(routes, "/openapi.yaml", Access.PUBLIC, () -> createResponse("application/yaml", readOpenApiFile()));
+        addGet(routes, "/openapi.yaml", Access.PUBLIC, () -> OpenApiFile.RESPONSE);
         addGet(
                 routes,
                 "/metrics",

@@ -3,6 +3,7 @@ package com.valmere.escrow.transport.http;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.transport.NettyEventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP/1.1 connection. Pipelined requests start in order, run concurrently and are answered in order. A request is
- * routed and authorized from its head, so the body of a rejected one is never buffered.
+ * routed and authorized from its head, so a body is buffered only for an accepted token.
  *
  * <p>Confined to the thread of its channel, which the {@link ThreadSelector} may change between two requests.
  */
@@ -43,6 +44,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final boolean isOverConnectionLimit;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+    private final RequestDecoder decoder = new RequestDecoder(this::isFull);
 
     /** The exchange whose body is arriving. */
     private @Nullable Exchange receiving;
@@ -97,6 +99,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         context.close();
+    }
+
+    RequestDecoder getDecoder() {
+        return decoder;
     }
 
     /** May be called on any thread. Follows the channel if it moves before {@code task} runs. */
@@ -164,8 +170,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (content.decoderResult().isFailure()) {
             rejectAndClose(
                     exchange, describeDecoderFailure(content.decoderResult().cause()));
-        } else if (match == null || exchange.response != null) {
-            // The rest of a rejected request.
+        } else if (match == null || exchange.response != null || match.getAccess() == Access.PUBLIC) {
+            // The rest of a rejected request, or a body that could take the buffer space from clients with a token.
         } else if (sizeBytes > limits.maxBodySizeBytes() - exchange.getBodySizeBytes()) {
             rejectAndClose(exchange, createBodySizeProblem());
         } else if (!server.reserveBodyBytes(sizeBytes)) {
@@ -231,7 +237,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void flush() {
         isFlushRequested = false;
         for (Exchange exchange = exchanges.peek();
-                exchange != null && exchange.response != null;
+                exchange != null && exchange.response != null && channel.isWritable();
                 exchange = exchanges.peek()) {
             exchanges.remove();
             idleDeadlineMs = loop.getMonotonicTimeMs() + limits.idleTimeoutMs();
@@ -247,10 +253,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (isMoving) {
             return;
         }
-        channel.config().setAutoRead(hasCapacity || isDiscardingInput);
-        if (exchanges.isEmpty() && server.getThreadSelector().shouldMove()) {
+        channel.config().setAutoRead((hasCapacity && !decoder.hasUndecodedInput()) || isDiscardingInput);
+        if (decoder.hasUndecodedInput()) {
+            if (hasCapacity) {
+                channel.eventLoop().execute(() -> runOnOwnThread(this::resumeDecoding));
+            }
+        } else if (exchanges.isEmpty() && server.getThreadSelector().shouldMove()) {
             // In a task of its own, because this flush may be part of a read.
             channel.eventLoop().execute(() -> runOnOwnThread(this::moveIfIdle));
+        }
+    }
+
+    /** The body of the last request that fits is still decoded. */
+    private boolean isFull() {
+        return exchanges.size() >= HttpLimits.MAX_PIPELINED_REQUEST_COUNT && receiving == null && !isDiscardingInput;
+    }
+
+    private void resumeDecoding() {
+        if (channel.isActive()) {
+            decoder.resumeDecoding(channel.pipeline().context(decoder));
+            requestFlush();
         }
     }
 

@@ -8,10 +8,8 @@ import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.security.Authenticator;
 import com.valmere.escrow.transport.security.TokenRole;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.util.Locale;
 import java.util.Map;
@@ -78,13 +76,10 @@ public final class HttpServer {
         if (isTls) {
             channel.pipeline().addLast(authenticator.get().createHttpsHandler(channel.alloc()));
         }
-        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
-                .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_SIZE_BYTES)
-                .setMaxHeaderSize(HttpLimits.MAX_HEADERS_SIZE_BYTES);
         HttpConnection connection =
                 new HttpConnection(this, loop, limits, channel, connections.size() >= limits.maxConnectionCount());
         connections.add(connection);
-        channel.pipeline().addLast(new HttpRequestDecoder(decoderConfig), new HttpResponseEncoder(), connection);
+        channel.pipeline().addLast(connection.getDecoder(), new HttpResponseEncoder(), connection);
     }
 
     public int getPendingRequestCount() {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -39,11 +40,14 @@ class HttpServerTest {
     private static final Authenticator AUTHENTICATOR = CREDENTIALS.createAuthenticator(NodeId.ofStore(1, 1));
     private static final HttpLimits LIMITS = new HttpLimits(100, 100, 1_000, 100_000, 600_000, 600_000);
     private static final String POST_HEAD = "POST /TILL HTTP/1.1\nHost: node\nAuthorization: Bearer TILL\n";
-    private static final String DEFERRED_REQUEST = "POST /deferred HTTP/1.1\nContent-Length: 4\n\nbody";
+    private static final String DEFERRED_REQUEST =
+            "POST /deferred HTTP/1.1\nAuthorization: Bearer TILL\nContent-Length: 4\n\nbody";
+    private static final byte[] LARGE_BODY = new byte[256 << 10];
 
     private final TestLoop testLoop = new TestLoop();
     private final List<CompletableFuture<HttpResponse>> deferredResponses = new CopyOnWriteArrayList<>();
     private final List<RawHttpClient> clients = new ArrayList<>();
+    private final AtomicInteger largeResponseCount = new AtomicInteger();
     private Address address;
 
     @AfterEach
@@ -139,6 +143,39 @@ class HttpServerTest {
         }
     }
 
+    @Test
+    void startsNoRequestBeyondThePipelineLimitUntilTheClientReads() throws Exception {
+        startServer(LIMITS, false);
+        int requestCount = 6 * HttpLimits.MAX_PIPELINED_REQUEST_COUNT;
+        RawHttpClient client = connect();
+        // Netty doubles its read buffer with each read that fills it.
+        client.send(("POST /PUBLIC HTTP/1.1\nPadding: " + "x".repeat(10_000) + "\n\n").repeat(10));
+        for (int i = 0; i < 10; i++) {
+            client.readResponse();
+        }
+
+        client.send("GET /large HTTP/1.1\n\n".repeat(requestCount));
+        waitUntil(() -> largeResponseCount.get() >= HttpLimits.MAX_PIPELINED_REQUEST_COUNT);
+        connect().send(formatPost("another connection")).readResponse();
+
+        // The sockets' buffers take some responses.
+        assertThat(largeResponseCount).hasValueLessThan(2 * HttpLimits.MAX_PIPELINED_REQUEST_COUNT);
+        for (int i = 0; i < requestCount; i++) {
+            assertThat(client.readResponse().status()).isEqualTo(200);
+        }
+        assertThat(client.send(formatPost("next")).readResponse().body()).isEqualTo("next");
+    }
+
+    @Test
+    void buffersNoBodyWithoutAToken() throws Exception {
+        startServer(new HttpLimits(100, 100, 100, 100, 600_000, 600_000), false);
+        RawHttpClient anonymous = connect().send("POST /PUBLIC HTTP/1.1\nContent-Length: 100\n\n" + "x".repeat(99));
+        waitUntil(() -> testLoop.getMetric("escrow_http_pending_requests") == 1);
+
+        assertThat(connect().send(formatPost("a sale")).readResponse().status()).isEqualTo(200);
+        assertThat(anonymous.send("x").readResponse().body()).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 100, 100", "100, 1, 100", "100, 100, 5"})
     void answers429AtEachLimitAndRecovers(int connectionCount, int requestCount, int bodyBytes) throws Exception {
@@ -221,9 +258,13 @@ class HttpServerTest {
                     request -> CompletableFuture.completedFuture(
                             new HttpResponse(200, "text/plain", request.getBody(), Map.of())));
         }
-        router.add("POST", "/deferred", Access.PUBLIC, _ -> {
+        router.add("POST", "/deferred", Access.TILL, _ -> {
             deferredResponses.add(new CompletableFuture<>());
             return deferredResponses.getLast();
+        });
+        router.add("GET", "/large", Access.PUBLIC, _ -> {
+            largeResponseCount.incrementAndGet();
+            return CompletableFuture.completedFuture(new HttpResponse(200, "text/plain", LARGE_BODY, Map.of()));
         });
         HttpServer server = new HttpServer(testLoop.loop, router, limits, () -> AUTHENTICATOR, testLoop.metrics);
         address = testLoop.listen(channel -> server.acceptConnection(channel, isTls));

@@ -42,7 +42,7 @@ class ThreadSelectorTest {
         AtomicBoolean isBusy = new AtomicBoolean();
         try (TestLoop testLoop = new TestLoop()) {
             Router router = new Router();
-            router.add("POST", "/echo", Routes.Access.PUBLIC, new EchoHandler(testLoop, ""));
+            router.add("POST", "/echo", Routes.Access.TILL, new EchoHandler(testLoop, ""));
             ThreadSelector selector = new ThreadSelector(testLoop.loop) {
                 @Override
                 boolean isBusy() {
@@ -70,7 +70,8 @@ class ThreadSelectorTest {
 
     /** Returns the thread that read the last request. */
     private static String sendPipelinedRequests(RawHttpClient client) throws IOException {
-        client.send("POST /echo HTTP/1.1\nContent-Length: 1\n\naPOST /echo HTTP/1.1\nContent-Length: 1\n\nb");
+        String head = "POST /echo HTTP/1.1\nAuthorization: Bearer TILL\nContent-Length: 1\n\n";
+        client.send(head + "a" + head + "b");
         RawHttpClient.Response first = client.readResponse();
         RawHttpClient.Response second = client.readResponse();
         assertThat(first.status()).isEqualTo(200);
