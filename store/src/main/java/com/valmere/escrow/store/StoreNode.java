@@ -84,6 +84,11 @@ public final class StoreNode implements Node {
         return stateMachine.getState();
     }
 
+    /** Returns the position of this replica's last event, or 0 while it has no state. Confined to the event loop. */
+    public long getPosition() {
+        return stateMachine.hasState() ? getState().getLog().getPosition() : 0;
+    }
+
     @Override
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);

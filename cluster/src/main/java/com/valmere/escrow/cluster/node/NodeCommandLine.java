@@ -37,9 +37,9 @@ public final class NodeCommandLine {
     private static final List<String> STORE_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-Xms16m",
-            // YoungGenerationSizer moves between these two sizes.
+            // HighLoadOptions moves between these two sizes.
             "-XX:NewSize=8m",
-            "-XX:MaxNewSize=64m",
+            "-XX:MaxNewSize=160m",
             "-XX:NewRatio=6",
             "-Xmx512m",
             // These let HeapCompactor return the garbage's memory.
@@ -50,9 +50,10 @@ public final class NodeCommandLine {
             "-XX:TrimNativeHeapInterval=20000",
             // A code cache below 240 MiB is one segment, not three, and so fills fewer huge pages.
             "-XX:ReservedCodeCacheSize=64m",
-            "-XX:CICompilerCount=2",
+            // One C1 thread, and up to four C2 threads while their queue is long.
+            "-XX:CICompilerCount=5",
             // At a store's usual rate the optimizing compiler costs more CPU and memory than it saves. With these
-            // thresholds it starts after hours at that rate, or after seconds of a high load.
+            // thresholds it starts after hours at that rate. HighLoadOptions lowers them.
             "-XX:Tier0ProfileDelayFactor=1",
             "-XX:Tier2ProfileDelayFactor=500",
             "-XX:Tier4InvocationThreshold=100000",

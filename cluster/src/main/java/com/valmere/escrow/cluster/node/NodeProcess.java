@@ -5,6 +5,7 @@ import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.LocalDisk;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -105,16 +107,23 @@ final class NodeProcess implements AutoCloseable {
         SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown, metrics);
         startedNode.registerRoutes(router);
         credentials.watch(loop, network::closeRevokedConnections);
-        if (config.id().role() == NodeId.Role.STORE) {
-            YoungGenerationSizer sizer = new YoungGenerationSizer(httpServer::isBusy);
-            HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
-            loop.scheduleRepeatedly(YoungGenerationSizer.CHECK_INTERVAL_MS, sizer);
-            loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, () -> {
-                if (!sizer.isEnlarged()) {
-                    compactor.run();
-                }
-            });
+        if (startedNode instanceof StoreNode store) {
+            adaptJvmToLoad(store);
         }
         ProcessMetrics.register(metrics, config, startedNode, credentials);
+    }
+
+    private void adaptJvmToLoad(StoreNode store) {
+        HighLoadOptions options = new HighLoadOptions();
+        LoadMonitor monitor = new LoadMonitor(
+                store::getPosition,
+                isHighLoad -> loop.runInBackground(Executors.callable(() -> options.setEnabled(isHighLoad))));
+        HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
+        loop.scheduleRepeatedly(LoadMonitor.SAMPLE_INTERVAL_MS, monitor);
+        loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, () -> {
+            if (!monitor.isHighLoad()) {
+                compactor.run();
+            }
+        });
     }
 }

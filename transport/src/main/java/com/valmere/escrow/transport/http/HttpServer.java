@@ -86,11 +86,6 @@ public final class HttpServer {
         return pendingRequestCount.get();
     }
 
-    /** Returns whether thousands of requests a second have arrived within the last seconds. */
-    public boolean isBusy() {
-        return threadSelector.isBusy();
-    }
-
     ThreadSelector getThreadSelector() {
         return threadSelector;
     }

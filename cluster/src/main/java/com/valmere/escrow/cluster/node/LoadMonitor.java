@@ -1,0 +1,51 @@
+package com.valmere.escrow.cluster.node;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Detects the start and the end of a high load from the growth of a store's event log, which the leader and the
+ * followers see alike. Confined to the event loop.
+ */
+final class LoadMonitor implements Runnable {
+    static final long SAMPLE_INTERVAL_MS = 1_000;
+
+    private static final long HIGH_LOAD_EVENTS_PER_SAMPLE = 4_000;
+
+    /** One sample is not enough: a snapshot's installation or a catch-up makes the position jump. */
+    private static final int START_SAMPLE_COUNT = 2;
+
+    private static final int END_SAMPLE_COUNT = 10;
+
+    private final LongSupplier position;
+    private final Consumer<Boolean> changeListener;
+    private long previousPosition;
+    private boolean isHighLoad;
+
+    /** The consecutive samples that contradict {@link #isHighLoad}. */
+    private int contrarySampleCount;
+
+    /** @param changeListener receives each new value of {@link #isHighLoad} */
+    LoadMonitor(LongSupplier position, Consumer<Boolean> changeListener) {
+        this.position = position;
+        this.changeListener = changeListener;
+        this.previousPosition = position.getAsLong();
+    }
+
+    boolean isHighLoad() {
+        return isHighLoad;
+    }
+
+    @Override
+    public void run() {
+        long currentPosition = position.getAsLong();
+        boolean isHighSample = currentPosition - previousPosition >= HIGH_LOAD_EVENTS_PER_SAMPLE;
+        previousPosition = currentPosition;
+        contrarySampleCount = isHighSample == isHighLoad ? 0 : contrarySampleCount + 1;
+        if (contrarySampleCount == (isHighLoad ? END_SAMPLE_COUNT : START_SAMPLE_COUNT)) {
+            contrarySampleCount = 0;
+            isHighLoad = isHighSample;
+            changeListener.accept(isHighLoad);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package com.valmere.escrow.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LoadMonitorTest {
+    private final List<Boolean> changes = new ArrayList<>();
+    private long position = 1_000_000;
+    private final LoadMonitor monitor = new LoadMonitor(() -> position, changes::add);
+
+    @Test
+    void aJumpOfThePositionIsNotAHighLoad() {
+        addSamples(1, 500_000);
+        addSamples(5, 33);
+        addSamples(1, 20_000);
+
+        assertThat(changes).isEmpty();
+    }
+
+    @Test
+    void aHighLoadOutlastsAShortStall() {
+        addSamples(2, 30_000);
+        addSamples(3, 0);
+        addSamples(1, 30_000);
+        addSamples(9, 33);
+        assertThat(changes).containsExactly(true);
+
+        addSamples(1, 33);
+        assertThat(changes).containsExactly(true, false);
+    }
+
+    private void addSamples(int sampleCount, long eventsPerSample) {
+        for (int i = 0; i < sampleCount; i++) {
+            position += eventsPerSample;
+            monitor.run();
+        }
+    }
+}
