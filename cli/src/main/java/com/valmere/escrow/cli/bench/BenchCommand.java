@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             FlashSaleCommand.class,
             FlapCommand.class,
             LongCutCommand.class,
+            HubBenchCommand.class,
         },
         footer = {"  escrow bench store", "  escrow bench peak --stores 12", "  escrow bench flash-sale --help"})
 public final class BenchCommand {}
