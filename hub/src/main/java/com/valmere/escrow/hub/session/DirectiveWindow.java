@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.session;
 
 import com.valmere.escrow.hub.wire.SessionView;
 import java.util.ArrayDeque;
+import java.util.function.IntConsumer;
 
 /**
  * Flow control for one session's directives: which have been sent, how many bytes of them the store has not yet
@@ -11,6 +12,7 @@ final class DirectiveWindow {
     private record Batch(long lastDirective, int sizeBytes) {}
 
     private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
+    private final IntConsumer sizeChangeListener;
     private int unappliedSizeBytes;
     private long epoch = -1;
     private long appliedDirective;
@@ -21,6 +23,11 @@ final class DirectiveWindow {
 
     private long lastProgressAtMs;
     private long resendTimerStartMs;
+
+    /** @param sizeChangeListener gets each change of {@link #getUnappliedSizeBytes} */
+    DirectiveWindow(IntConsumer sizeChangeListener) {
+        this.sizeChangeListener = sizeChangeListener;
+    }
 
     /** Takes in the session's current epoch and acknowledgements. */
     void update(SessionView session, long nowMs) {
@@ -33,7 +40,7 @@ final class DirectiveWindow {
             appliedDirective = session.getAppliedDirective();
             sentDirective = Math.max(sentDirective, appliedDirective);
             while (!unappliedBatches.isEmpty() && unappliedBatches.element().lastDirective() <= appliedDirective) {
-                unappliedSizeBytes -= unappliedBatches.remove().sizeBytes();
+                addUnappliedBytes(-unappliedBatches.remove().sizeBytes());
             }
             restartTimers(nowMs);
         }
@@ -47,7 +54,7 @@ final class DirectiveWindow {
             resendTimerStartMs = nowMs;
         }
         unappliedBatches.add(new Batch(lastDirective, sizeBytes));
-        unappliedSizeBytes += sizeBytes;
+        addUnappliedBytes(sizeBytes);
         sentDirective = lastDirective;
         highestSentDirective = Math.max(highestSentDirective, lastDirective);
     }
@@ -56,7 +63,7 @@ final class DirectiveWindow {
     void rewind() {
         sentDirective = appliedDirective;
         unappliedBatches.clear();
-        unappliedSizeBytes = 0;
+        addUnappliedBytes(-unappliedSizeBytes);
     }
 
     void restartTimers(long nowMs) {
@@ -80,5 +87,10 @@ final class DirectiveWindow {
     /** Returns how long the store has applied none of the directives sent to it, resends included. */
     long getStallMs(long nowMs) {
         return highestSentDirective > appliedDirective ? nowMs - lastProgressAtMs : 0;
+    }
+
+    private void addUnappliedBytes(int sizeBytes) {
+        unappliedSizeBytes += sizeBytes;
+        sizeChangeListener.accept(sizeBytes);
     }
 }

@@ -15,14 +15,17 @@ import com.valmere.escrow.runtime.NodeContext;
 import java.util.ArrayDeque;
 
 /**
- * Answers reports and pushes new directives, normally at once. Two limits apply when there are many, as after a
- * catalogue import: a window per session, which protects the store's link, and a rate for the whole shard, which
- * protects its event loop. Sessions share the rate round-robin, and a borrowing store is exempt from it. Confined to the
- * node's event loop.
+ * Answers reports and pushes new directives, normally at once. Three limits apply when there are many, as after a
+ * catalogue import. A window per session protects the store's link. A window for the whole shard protects the hubs'
+ * links, and a rate its event loop; sessions share these two round-robin, and a borrowing store is exempt from them.
+ * Confined to the node's event loop.
  */
 final class ReplySender {
     /** For all of a store's sessions together. A 3 Mbit/s link drains it in half a lease. */
     private static final int STORE_WINDOW_SIZE_BYTES = 512 << 10;
+
+    /** For all shards together. A hub's 1 Gbit/s link drains it in half a lease. */
+    private static final int CHAIN_WINDOW_SIZE_BYTES = 128 << 20;
 
     private static final int RATE_BYTES_PER_MS = 50_000;
     private static final int MAX_BURST_SIZE_BYTES = 256 << 10;
@@ -37,6 +40,7 @@ final class ReplySender {
     private final PeerBatcher batcher;
     private final int windowSizeBytes;
     private final ArrayDeque<StoreLink> pushQueue = new ArrayDeque<>();
+    private long unappliedSizeBytes;
     private long budgetBytes = MAX_BURST_SIZE_BYTES;
     private long budgetUpdatedAtMs;
 
@@ -47,6 +51,10 @@ final class ReplySender {
         this.batcher = new PeerBatcher(context, Channel.SHARD_REPLY);
         this.windowSizeBytes = STORE_WINDOW_SIZE_BYTES / context.shardCount();
         this.budgetUpdatedAtMs = context.loop().getMonotonicTimeMs();
+    }
+
+    DirectiveWindow createWindow() {
+        return new DirectiveWindow(sizeBytes -> unappliedSizeBytes += sizeBytes);
     }
 
     /** Renews the sender's lease, so this node must have confirmed its leadership since the report arrived. */
@@ -98,7 +106,11 @@ final class ReplySender {
         long nowMs = context.loop().getMonotonicTimeMs();
         budgetBytes = Math.min(MAX_BURST_SIZE_BYTES, budgetBytes + (nowMs - budgetUpdatedAtMs) * RATE_BYTES_PER_MS);
         budgetUpdatedAtMs = nowMs;
-        return budgetBytes > 0;
+        return isWithinLimits();
+    }
+
+    private boolean isWithinLimits() {
+        return budgetBytes > 0 && unappliedSizeBytes < CHAIN_WINDOW_SIZE_BYTES / context.shardCount();
     }
 
     private void drainPushQueue() {
@@ -108,7 +120,7 @@ final class ReplySender {
             StoreLink link = pushQueue.remove();
             link.isPushQueued = false;
             pushNow(link);
-            hasBudget = budgetBytes > 0;
+            hasBudget = isWithinLimits();
         }
         if (!pushQueue.isEmpty()) {
             context.loop().schedule(PACING_INTERVAL_MS, this::drainPushQueue);

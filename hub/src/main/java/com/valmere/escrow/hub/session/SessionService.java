@@ -72,13 +72,16 @@ public final class SessionService {
     }
 
     private void discardSoftState() {
+        links.values().forEach(link -> link.window.rewind());
         links.clear();
         replySender.cancelPushes();
     }
 
     private StoreLink getLink(int store) {
         return links.computeIfAbsent(
-                store, _ -> new StoreLink(store, context.loop().getMonotonicTimeMs()));
+                store,
+                _ -> new StoreLink(
+                        store, replySender.createWindow(), context.loop().getMonotonicTimeMs()));
     }
 
     private void handleReports(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

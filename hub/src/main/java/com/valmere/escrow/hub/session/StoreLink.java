@@ -13,7 +13,7 @@ final class StoreLink {
     record ReceivedReport(Route route, Report report) {}
 
     final int store;
-    final DirectiveWindow window = new DirectiveWindow();
+    final DirectiveWindow window;
 
     // Written by ReportQueue.
     final ArrayDeque<ReceivedReport> waitingReports = new ArrayDeque<>();
@@ -39,8 +39,9 @@ final class StoreLink {
     private long reportedPosition;
     private long directoryIndex;
 
-    StoreLink(int store, long nowMs) {
+    StoreLink(int store, DirectiveWindow window, long nowMs) {
         this.store = store;
+        this.window = window;
         this.lastReportAtMs = nowMs;
         this.silenceTimerStartMs = nowMs;
         this.borrowDeadlineMs = nowMs;
