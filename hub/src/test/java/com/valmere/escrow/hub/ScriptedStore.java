@@ -59,6 +59,11 @@ public final class ScriptedStore {
             sendReport();
         }
 
+        public void stageSums(Consumer<KeySumsBuilder> addSums) {
+            nextReport.setIsPartial(true);
+            reportSums(addSums);
+        }
+
         public void reportFields(Consumer<Report.Builder> setFields) {
             setFields.accept(nextReport);
             sendReport();

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.Simulator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,10 +24,7 @@ class AdmissionTest {
         hubs.importProduct("milk", 1_000_000);
         ScriptedStore borrower = stores.getFirst();
         int shard = borrower.getSession("milk").shard;
-        long[] accountKeys = IntStream.range(0, 60_000)
-                .mapToLong(account -> Keys.ofAccount(Integer.toString(account)))
-                .filter(key -> Keys.getShard(key, SimulatedHubs.SHARD_COUNT) == shard)
-                .toArray();
+        long[] accountKeys = createAccountKeys(shard);
         List<ScriptedStore.Session> catchUps =
                 stores.stream().skip(1).map(store -> store.getSession(shard)).toList();
         for (ScriptedStore.Session session : catchUps) {
@@ -46,6 +44,27 @@ class AdmissionTest {
         simulator.runUntil(() -> catchUps.stream().allMatch(ScriptedStore.Session::isMerged), 5_000);
         String target = "/v1/accounts/" + Keys.formatAccount(accountKeys[0]);
         assertThat(hubs.send("GET", target, "").getLong("parked_points")).isEqualTo(catchUps.size());
+    }
+
+    @Test
+    void stagedBacklogIsMergedAheadOfThoseThatWaitToBeStaged() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 80);
+        List<ScriptedStore.Session> sessions = ScriptedStore.connectStores(hubs.simulator, 80).stream()
+                .map(store -> store.getSession(1))
+                .toList();
+        long[] accountKeys = createAccountKeys(1);
+        sessions.forEach(session ->
+                session.stageSums(sums -> Arrays.stream(accountKeys).forEach(key -> sums.addCredited(key, 1))));
+        hubs.simulator.runUntil(() -> sessions.stream().anyMatch(ScriptedStore.Session::isMerged));
+        ScriptedStore.Session first = sessions.stream()
+                .filter(ScriptedStore.Session::isMerged)
+                .findFirst()
+                .orElseThrow();
+
+        first.reportSums(sums -> sums.addCredited(accountKeys[0], 1));
+        hubs.simulator.runUntil(first::isMerged);
+
+        assertThat(sessions).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(sessions.size() / 2);
     }
 
     @Test
@@ -80,5 +99,12 @@ class AdmissionTest {
                 15_000);
 
         assertThat(store.isConnected()).isTrue();
+    }
+
+    private static long[] createAccountKeys(int shard) {
+        return IntStream.range(0, 60_000)
+                .mapToLong(account -> Keys.ofAccount(Integer.toString(account)))
+                .filter(key -> Keys.getShard(key, SimulatedHubs.SHARD_COUNT) == shard)
+                .toArray();
     }
 }

@@ -1,0 +1,61 @@
+package com.valmere.escrow.hub.routing;
+
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.runtime.OverloadedException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Bulk commands of one kind, of which a bounded cost is in the Raft log at a time. Confined to the event loop. */
+final class BulkQueue {
+    /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
+    private static final int MAX_IN_FLIGHT_COST = 128_000;
+
+    /** Holds a full partial report from each of 300 stores. A decoded key takes 24 bytes. */
+    private static final int MAX_QUEUED_COST = 10_000_000;
+
+    private record Entry(LedgerCommand command, int ownCost, int cost, CompletableFuture<CommandResult> result) {}
+
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private int queuedCost;
+    private int inFlightCost;
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    int getQueuedCost() {
+        return queuedCost;
+    }
+
+    /** Queues a command that also merges {@code stagedCost} keys which the ledger already holds. */
+    CompletableFuture<CommandResult> addCommand(LedgerCommand command, int stagedCost) {
+        int ownCost = CommandCosts.getCost(command);
+        if (ownCost > MAX_QUEUED_COST - queuedCost) {
+            return CompletableFuture.failedFuture(new OverloadedException("the shard's bulk queue is full"));
+        }
+        Entry entry = new Entry(command, ownCost, ownCost + stagedCost, new CompletableFuture<>());
+        entries.add(entry);
+        queuedCost += ownCost;
+        return entry.result();
+    }
+
+    /** Passes to {@code log} the commands for which there is room. */
+    void admitCommands(Function<LedgerCommand, CompletableFuture<CommandResult>> log) {
+        while (!entries.isEmpty()
+                && (inFlightCost == 0 || inFlightCost + entries.element().cost() <= MAX_IN_FLIGHT_COST)) {
+            Entry entry = entries.remove();
+            queuedCost -= entry.ownCost();
+            inFlightCost += entry.cost();
+            log.apply(entry.command()).whenComplete((result, failure) -> {
+                inFlightCost -= entry.cost();
+                if (failure == null) {
+                    entry.result().complete(result);
+                } else {
+                    entry.result().completeExceptionally(failure);
+                }
+            });
+        }
+    }
+}
