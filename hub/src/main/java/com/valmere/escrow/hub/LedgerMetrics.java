@@ -15,6 +15,8 @@ import java.util.function.ToLongFunction;
 final class LedgerMetrics {
     private final Metrics metrics;
     private final Ledger ledger;
+    private LedgerSummary summary = LedgerSummary.getDefaultInstance();
+    private long summaryIndex = -1;
 
     LedgerMetrics(Metrics metrics, Ledger ledger) {
         this.metrics = metrics;
@@ -59,13 +61,19 @@ final class LedgerMetrics {
     }
 
     private void registerSummaryGauge(String name, String help, ToLongFunction<LedgerSummary> value) {
-        LedgerQuery query = LedgerQuery.newBuilder()
-                .setGetSummary(Tick.getDefaultInstance())
-                .build();
-        metrics.registerGauge(
-                "escrow_hub_" + name,
-                help,
-                () -> value.applyAsLong(ledger.query(query).getSummary()));
+        metrics.registerGauge("escrow_hub_" + name, help, () -> value.applyAsLong(getSummary()));
+    }
+
+    /** A summary scans the watched keys, so the gauges of a scrape share one. */
+    private LedgerSummary getSummary() {
+        if (summaryIndex != ledger.getAppliedIndex()) {
+            summaryIndex = ledger.getAppliedIndex();
+            summary = ledger.query(LedgerQuery.newBuilder()
+                            .setGetSummary(Tick.getDefaultInstance())
+                            .build())
+                    .getSummary();
+        }
+        return summary;
     }
 
     private double sumSessions(ToLongFunction<SessionView> value) {

@@ -15,10 +15,7 @@ import java.security.NoSuchAlgorithmException;
 public final class Keys {
     public static final int MAX_ACCOUNT_LENGTH = 19;
 
-    /** Every item key is below this. */
-    public static final long ITEM_KEY_LIMIT = 1L << 32;
-
-    private static final long FIRST_ACCOUNT_KEY = ITEM_KEY_LIMIT;
+    private static final long FIRST_ACCOUNT_KEY = 1L << 32;
     private static final long GIFT_CARD_PREFIX = 0b11L << 62;
 
     private Keys() {}

@@ -79,7 +79,9 @@ final class Grants {
 
     /** Tops up the slice of a store that has just used the key, unless others wait for the pool. */
     void refill(Escrow escrow, Session session) {
-        if (escrow.hasFlag(Escrow.Flag.WATCHED) || escrow.hasFlag(Escrow.Flag.PARKED)) {
+        if (escrow.hasFlag(Escrow.Flag.WATCHED)
+                || escrow.hasFlag(Escrow.Flag.PARKED)
+                || escrow.hasFlag(Escrow.Flag.BLOCKED)) {
             return;
         }
         if (escrow instanceof Item item) {

@@ -110,11 +110,11 @@ final class LedgerQueries {
     private void listOvercommittedItems(Page page) {
         LongStream indexes = shard.watchedKeys
                 .getAll()
-                .longStream()
                 .mapToObj(table::get)
                 .filter(escrow -> escrow instanceof Item && escrow.isOvercommitted())
                 .mapToLong(escrow -> ((Item) escrow).getIndex())
-                .filter(index -> index >= page.getAfter());
+                .filter(index -> index >= page.getAfter())
+                .sorted();
         listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
     }
 
@@ -233,7 +233,6 @@ final class LedgerQueries {
     private LedgerSummary createSummary() {
         long overcommittedKeyCount = shard.watchedKeys
                 .getAll()
-                .longStream()
                 .filter(key -> table.get(key).isOvercommitted())
                 .count();
         return LedgerSummary.newBuilder()

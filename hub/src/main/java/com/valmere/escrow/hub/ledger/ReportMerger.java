@@ -141,7 +141,7 @@ record ReportMerger(
             KeySumsReader.forEach(
                     report.getSums(),
                     keys -> table.prefetch(keys, session),
-                    sum -> applySum(session, sum, claimedKeys));
+                    sum -> refillIfUsed(applySum(session, sum, claimedKeys), session, sum, isNewEpoch));
             workCounts.mergedEntryCount += report.getSums().getKeyDeltasCount();
         }
         if (isNewEpoch) {
@@ -152,8 +152,9 @@ record ReportMerger(
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
 
         for (Report report : reports) {
-            // A long cut touches far more accounts than items, and they can wait for their next purchase.
-            KeySumsReader.forEach(report.getSums(), sum -> followUp(session, sum, !isNewEpoch));
+            if (session.hasOpenClaims()) {
+                KeySumsReader.forEach(report.getSums(), sum -> addClaimedSpending(session, sum));
+            }
             report.getIntentsList().forEach(intent -> accounts.decide(intent, session));
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
@@ -162,7 +163,7 @@ record ReportMerger(
     }
 
     /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
-    private void applySum(Session session, KeySum sum, LongSortedSet overdrawnKeys) {
+    private Escrow applySum(Session session, KeySum sum, LongSortedSet overdrawnKeys) {
         Escrow escrow = accounts.getOrPark(sum.key);
         long heldChange = sum.retained - sum.spent - sum.released;
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
@@ -183,16 +184,23 @@ record ReportMerger(
             overdrawnKeys.add(sum.key);
         }
         watchedKeys.touchIfNeeded(escrow);
+        return escrow;
     }
 
-    private void followUp(Session session, KeySum sum, boolean refillsAccounts) {
-        if (session.hasOpenClaims()) {
-            settlement.addSpending(sum.key, session, Quantities.add(sum.spent, sum.overdraft));
-        }
+    /** Runs right after the key's sums, while its row is in the CPU cache. */
+    private void refillIfUsed(Escrow escrow, Session session, KeySum sum, boolean isNewEpoch) {
         // A release alone is no use of the key: a refill would undo the recall.
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
-        if (isUsed && (refillsAccounts || Keys.isItem(sum.key))) {
-            grants.refill(table.get(sum.key), session);
+        // A long cut touches far more accounts than items, and they can wait for their next purchase.
+        if (isUsed && (!isNewEpoch || Keys.isItem(sum.key))) {
+            grants.refill(escrow, session);
+        }
+    }
+
+    private void addClaimedSpending(Session session, KeySum sum) {
+        long debits = Quantities.add(sum.spent, sum.overdraft);
+        if (debits > 0) {
+            settlement.addSpending(sum.key, session, debits);
         }
     }
 

@@ -8,8 +8,8 @@ import com.valmere.escrow.hub.wire.ClaimImage;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.wire.SessionMode;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -41,7 +41,7 @@ final class Settlement {
     private final Grants grants;
     private final Catalog catalog;
     private final Records records;
-    private final Long2ObjectSortedMap<List<Claim>> claimsByKey = new Long2ObjectAVLTreeMap<>();
+    private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
     Settlement(Sessions sessions, Grants grants, Catalog catalog, Records records) {
         this.sessions = sessions;
@@ -155,7 +155,7 @@ final class Settlement {
     }
 
     private void addClaim(long key, Claim claim) {
-        claimsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(claim);
+        claimsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(claim);
     }
 
     private void closeClaim(long key, Claim claim) {
@@ -169,12 +169,18 @@ final class Settlement {
     }
 
     void saveTo(LedgerImage.Builder image) {
-        claimsByKey.forEach((key, claims) -> claims.forEach(claim -> image.addClaims(ClaimImage.newBuilder()
-                .setKey(key)
-                .setStore(claim.session.getStore())
-                .setEpoch(claim.epoch)
-                .setSpent(claim.spent)
-                .setAwaitedStores(ByteString.copyFrom(claim.awaitedStores.toByteArray())))));
+        claimsByKey
+                .keySet()
+                .longStream()
+                .sorted()
+                .forEach(key -> claimsByKey
+                        .get(key)
+                        .forEach(claim -> image.addClaims(ClaimImage.newBuilder()
+                                .setKey(key)
+                                .setStore(claim.session.getStore())
+                                .setEpoch(claim.epoch)
+                                .setSpent(claim.spent)
+                                .setAwaitedStores(ByteString.copyFrom(claim.awaitedStores.toByteArray())))));
     }
 
     void restoreFrom(LedgerImage image) {

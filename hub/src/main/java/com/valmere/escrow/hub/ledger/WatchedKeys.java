@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The keys that need more than arithmetic: those that are overcommitted, or have a claim, a borrower, a sold-out
@@ -20,7 +21,8 @@ import java.util.function.Predicate;
  */
 final class WatchedKeys {
     private final EscrowTable table;
-    private final LongSortedSet watchedKeys = new LongAVLTreeSet();
+    private final LongSet itemKeys = new LongOpenHashSet();
+    private final LongSet balanceKeys = new LongOpenHashSet();
     private final LongSortedSet touchedKeys = new LongAVLTreeSet();
 
     /**
@@ -33,8 +35,9 @@ final class WatchedKeys {
         this.table = table;
     }
 
-    LongSortedSet getAll() {
-        return watchedKeys;
+    /** Returns the keys in an order that differs between replicas. */
+    LongStream getAll() {
+        return LongStream.concat(itemKeys.longStream(), balanceKeys.longStream());
     }
 
     /** Returns the keys that the current command will review. */
@@ -45,7 +48,7 @@ final class WatchedKeys {
     /** Watches the key, and has the current command review it. */
     void touch(Escrow escrow) {
         escrow.setFlag(Escrow.Flag.WATCHED, true);
-        watchedKeys.add(escrow.getKey());
+        getSetOf(escrow.getKey()).add(escrow.getKey());
         touchedKeys.add(escrow.getKey());
     }
 
@@ -63,7 +66,7 @@ final class WatchedKeys {
                 touchedKeys.add(key);
             }
         };
-        watchedKeys.subSet(0, Keys.ITEM_KEY_LIMIT).forEach(touchIfHeld);
+        itemKeys.forEach(touchIfHeld);
         getBalanceKeys(session.getStore()).forEach(touchIfHeld);
     }
 
@@ -74,7 +77,7 @@ final class WatchedKeys {
             Escrow escrow = table.get(key);
             if (!review.test(escrow)) {
                 escrow.setFlag(Escrow.Flag.WATCHED, false);
-                watchedKeys.remove(key);
+                getSetOf(key).remove(key);
             }
             touchedKeys.remove(key);
             updateStoreIndex(escrow);
@@ -95,16 +98,22 @@ final class WatchedKeys {
         });
     }
 
+    private LongSet getSetOf(long key) {
+        return Keys.isItem(key) ? itemKeys : balanceKeys;
+    }
+
     private LongSet getBalanceKeys(int store) {
         return balanceKeysByStore.computeIfAbsent(store, _ -> new LongOpenHashSet());
     }
 
     void saveTo(LedgerImage.Builder image) {
-        image.addAllWatchedKeys(watchedKeys);
+        getAll().sorted().forEach(image::addWatchedKeys);
     }
 
     void restoreFrom(LedgerImage image) {
-        watchedKeys.addAll(image.getWatchedKeysList());
-        watchedKeys.forEach(key -> updateStoreIndex(table.get(key)));
+        for (long key : image.getWatchedKeysList()) {
+            getSetOf(key).add(key);
+            updateStoreIndex(table.get(key));
+        }
     }
 }
