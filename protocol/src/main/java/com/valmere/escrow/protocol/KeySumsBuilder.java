@@ -52,6 +52,19 @@ public final class KeySumsBuilder {
         sums.setUnsold(Math.addExact(sums.getUnsold(), quantity));
     }
 
+    public void addAll(KeySums sums) {
+        KeySumsReader.forEach(sums, sum -> {
+            addSpent(sum.key, sum.spent);
+            addCredited(sum.key, sum.credited);
+            if ((sum.retained | sum.released | sum.overdraft | sum.unsold) != 0) {
+                addRetained(sum.key, sum.retained);
+                addReleased(sum.key, sum.released);
+                addOverdraft(sum.key, sum.overdraft);
+                addUnsold(sum.key, sum.unsold);
+            }
+        });
+    }
+
     public KeySums build() {
         long[] flippedKeys = indexByKey.keySet().toLongArray();
         // Flipping the sign bit makes a signed sort produce unsigned order.

@@ -168,6 +168,24 @@ class HubLinkTest {
     }
 
     @Test
+    void aBacklogThatWasSummedDuringTheCutIsReportedExactly() {
+        store.cutLink();
+        for (int i = 0; i < 200; i++) {
+            store.sellItem("milk", 1);
+            if (i % 20 == 0) {
+                store.postOperation("/v1/deliveries", createBasket("milk", 2));
+            }
+            store.simulator.runFor(100);
+        }
+
+        store.reconnectStore();
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(200);
+        assertThat(store.getMergedTotals(milk).credited).isEqualTo(20);
+        assertThat(store.getSlice("milk")).isEqualTo(800 + store.getMergedTotals(milk).retained);
+    }
+
+    @Test
     void anItemCreatedDuringACutIsNotRefusedDuringRecovery() {
         store.partitionStore();
         store.hubs.shards.forEach(scripted -> scripted.hasOpenClaim = true);

@@ -24,6 +24,7 @@ final class ReportBuilder {
     private final LogReader reader;
     private final Effects effects;
     private final Effects.Sink sink = this::addEffect;
+    private final @Nullable BacklogSummary summary;
     private final int homeShard;
     private final int maxKeyCount;
     private final List<Section> sections = new ArrayList<>();
@@ -31,7 +32,14 @@ final class ReportBuilder {
     private long position = Long.MAX_VALUE;
     private boolean isFull;
 
-    ReportBuilder(LogReader reader, Effects effects, int shardCount, int homeShard, int maxKeyCount) {
+    ReportBuilder(
+            LogReader reader,
+            Effects effects,
+            @Nullable BacklogSummary summary,
+            int shardCount,
+            int homeShard,
+            int maxKeyCount) {
+        this.summary = summary;
         this.maxKeyCount = maxKeyCount;
         this.reader = reader;
         this.effects = effects;
@@ -48,7 +56,13 @@ final class ReportBuilder {
     }
 
     List<Report.Builder> buildReports() throws IOException {
-        reader.scanRecords(position, reader.getEndPosition(), this::addRecord);
+        if (summary != null
+                && sections.stream()
+                        .allMatch(section -> section.report().getStartPosition() <= summary.startPosition())) {
+            scanThrough(summary.startPosition());
+            addSummary(summary);
+        }
+        scanThrough(reader.getEndPosition());
         List<Report.Builder> reports = new ArrayList<>();
         for (Section section : sections) {
             Report.Builder report = section.report();
@@ -59,6 +73,34 @@ final class ReportBuilder {
                     .setSums(section.sums().build()));
         }
         return reports;
+    }
+
+    private void scanThrough(long lastPosition) throws IOException {
+        if (!isFull) {
+            reader.scanRecords(position, lastPosition, this::addRecord);
+        }
+    }
+
+    /** If the summary does not fit, the reports end where it starts, and the next ones begin with it. */
+    private void addSummary(BacklogSummary summed) throws IOException {
+        List<Report> parts = new ArrayList<>();
+        for (Section section : sections) {
+            Report part = summed.parseReport(section.report().getShard());
+            int keyCount = section.sums().getKeyCount();
+            isFull |= keyCount > 0 && keyCount + part.getSums().getKeyDeltasCount() > maxKeyCount;
+            parts.add(part);
+        }
+        if (isFull) {
+            return;
+        }
+        for (int i = 0; i < sections.size(); i++) {
+            Section section = sections.get(i);
+            Report part = parts.get(i);
+            section.sums().addAll(part.getSums());
+            section.report().addAllIntents(part.getIntentsList()).addAllSupplierCharges(part.getSupplierChargesList());
+        }
+        position = summed.endPosition();
+        isFull = summed.isFull();
     }
 
     private boolean addRecord(LogRecord record) {

@@ -48,6 +48,7 @@ final class Reporter {
     private final ReportSettings settings;
     private final AllowanceDirectory directory;
     private final Borrows borrows;
+    private final BacklogSummarizer summarizer;
     private final List<Stream> streams;
     private boolean isFlushScheduled;
     private long tickCount;
@@ -60,6 +61,8 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
+        this.summarizer =
+                new BacklogSummarizer(context, state, this::createEmptyBuilder, settings.maxRegularEventCount());
         this.streams = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new Stream(shard, state.getSession(shard).getMergedPosition()))
                 .toList();
@@ -99,6 +102,7 @@ final class Reporter {
         } else if (!gateways.isAtHome() && tickCount % TICKS_PER_HOME_PROBE == 0) {
             sendProbes(gateways.beginHomeProbe(), streams);
         }
+        summarizeBacklog();
         tickCount++;
     }
 
@@ -115,6 +119,20 @@ final class Reporter {
             scheduleFlush();
         }
         return acknowledgement;
+    }
+
+    /** Once a shard answers, its report scans what the summary lacks. */
+    private void summarizeBacklog() {
+        List<Stream> partitioned = streams.stream()
+                .filter(stream -> !state.getSession(stream.shard).isLive())
+                .toList();
+        if (partitioned.isEmpty()) {
+            summarizer.discardSummary();
+        } else if (partitioned.stream().allMatch(stream -> isSilent(stream.shard))) {
+            summarizer.extendSummary(partitioned.stream()
+                    .mapToLong(stream -> stream.window.getNextStartPosition())
+                    .reduce(0, Math::max));
+        }
     }
 
     private boolean isSilent(int shard) {
@@ -201,13 +219,7 @@ final class Reporter {
 
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
     private ReportBuilder createBuilder(List<Stream> lane) {
-        int homeShard = Keys.getHomeShard(context.id().group(), context.shardCount());
-        ReportBuilder builder = new ReportBuilder(
-                state.getLog().createReader(),
-                state.getEffects(),
-                context.shardCount(),
-                homeShard,
-                settings.maxKeyCount());
+        ReportBuilder builder = createEmptyBuilder();
         for (Stream stream : lane) {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)
@@ -221,6 +233,16 @@ final class Reporter {
             stream.isDue = false;
         }
         return builder;
+    }
+
+    private ReportBuilder createEmptyBuilder() {
+        return new ReportBuilder(
+                state.getLog().createReader(),
+                state.getEffects(),
+                summarizer.getSummary(),
+                context.shardCount(),
+                Keys.getHomeShard(context.id().group(), context.shardCount()),
+                settings.maxKeyCount());
     }
 
     private Report.Builder createEmptyReport(Stream stream) {

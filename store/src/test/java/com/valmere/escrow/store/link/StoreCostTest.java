@@ -133,7 +133,12 @@ class StoreCostTest {
                 cursor < SALE_COUNT;
                 cursor = reports.getLast().getEndPosition()) {
             ReportBuilder builder = new ReportBuilder(
-                    reader, machine.getState().getEffects(), SHARD_COUNT, 1, ReportSettings.DEFAULT.maxKeyCount());
+                    reader,
+                    machine.getState().getEffects(),
+                    null,
+                    SHARD_COUNT,
+                    1,
+                    ReportSettings.DEFAULT.maxKeyCount());
             for (int shard = 1; shard <= SHARD_COUNT; shard++) {
                 builder.addReport(Report.newBuilder().setShard(shard).setStartPosition(cursor));
             }
