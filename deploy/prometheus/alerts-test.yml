@@ -43,6 +43,20 @@ tests:
           - exp_labels: {severity: warning, mode: partitioned}
             exp_annotations: {summary: "3 stores are cut off."}
 
+  - name: actions in doubt and failed ones alert until they are resolved
+    interval: 1m
+    input_series:
+      - {series: 'escrow_raft_leader{instance="leader"}', values: 1x20}
+      - {series: 'escrow_hub_in_doubt_external_actions{instance="leader", group="2"}', values: 2x5 0x14}
+      - {series: 'escrow_hub_failed_external_actions{instance="leader", group="2"}', values: 1x9 0x10}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: EscrowExternalActionsNeedOperator
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: leader, group: "2"}
+            exp_annotations: {summary: "3 external actions of shard 2 are in doubt or have failed."}
+      - {eval_time: 15m, alertname: EscrowExternalActionsNeedOperator}
+
   - name: refusals for lack of stock are not failures
     interval: 1m
     input_series:

@@ -115,6 +115,15 @@ groups:
         annotations:
           summary: "The outbox of shard {{ $labels.group }} has not been empty for 30 minutes."
 
+      - alert: EscrowExternalActionsNeedOperator
+        expr: >-
+          escrow_hub_in_doubt_external_actions + escrow_hub_failed_external_actions > 0
+          and on (instance) escrow_raft_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} external actions of shard {{ $labels.group }} are in doubt or have failed."
+
       - alert: EscrowArchiveCorrupted
         expr: escrow_archive_corrupted_files > 0
         for: 15m

@@ -307,6 +307,9 @@ paths:
       tags: [hub]
       operationId: putItem
       summary: Create an item, or change the fields given
+      description: A request that failed or was abandoned never overwrites a field that a later one has written.
+      parameters:
+        - $ref: '#/components/parameters/IfMatch'
       requestBody:
         required: true
         content:
@@ -386,7 +389,11 @@ paths:
       summary: Add or remove chain-wide stock
       parameters:
         - $ref: '#/components/parameters/Sku'
-        - {name: Idempotency-Key, in: header, required: true, schema: {type: string, minLength: 1, maxLength: 256}}
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: Identifies the adjustment among those of this item, for ever. Another item may use the same key.
+          schema: {type: string, minLength: 1, maxLength: 256}
       requestBody:
         required: true
         content:
@@ -593,6 +600,7 @@ paths:
       summary: Send a failed or in-doubt action again, under the same idempotency key
       description: If the receiver ran an in-doubt action and cannot deduplicate, it runs twice.
       parameters:
+        - $ref: '#/components/parameters/IfMatch'
         - $ref: '#/components/parameters/ActionId'
       responses:
         '200': {$ref: '#/components/responses/ExternalAction'}
@@ -606,6 +614,7 @@ paths:
       operationId: resolveExternalAction
       summary: Record the real outcome of a failed or in-doubt action, without sending it
       parameters:
+        - $ref: '#/components/parameters/IfMatch'
         - $ref: '#/components/parameters/ActionId'
       requestBody:
         required: true
@@ -1060,6 +1069,11 @@ components:
     Till: {name: till, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
     Sequence: {name: sequence, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
     ActionId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The `ETag` of an earlier response. If it is outdated, the answer is 412 `version_mismatch`.
+      schema: {type: string, examples: ['"3"']}
     After:
       name: after
       in: query
@@ -1077,6 +1091,9 @@ components:
       schema: {type: string, examples: [stale]}
 
   headers:
+    ETag:
+      description: For `If-Match`. An item's changes with each `PUT`, and not with its stock.
+      schema: {type: string}
     IdempotentReplayed:
       description: '`true` if this is the recorded outcome of an earlier request.'
       schema: {type: boolean}
@@ -1103,6 +1120,8 @@ components:
           schema: {$ref: '#/components/schemas/Refusal'}
     Item:
       description: The item's ledger entry.
+      headers:
+        ETag: {$ref: '#/components/headers/ETag'}
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Item'}
@@ -1113,6 +1132,8 @@ components:
           schema: {$ref: '#/components/schemas/StoreProgress'}
     ExternalAction:
       description: The action.
+      headers:
+        ETag: {$ref: '#/components/headers/ETag'}
       content:
         application/json:
           schema: {$ref: '#/components/schemas/ExternalAction'}
@@ -1470,6 +1491,8 @@ components:
         compensation_count: {$ref: '#/components/schemas/Count'}
         overcommitted_key_count: {$ref: '#/components/schemas/Count'}
         pending_action_count: {$ref: '#/components/schemas/Count'}
+        in_doubt_action_count: {$ref: '#/components/schemas/Count'}
+        failed_action_count: {$ref: '#/components/schemas/Count', description: Without the resolved ones.}
         merged_entry_count: {$ref: '#/components/schemas/Count'}
         borrow_count: {$ref: '#/components/schemas/Count'}
         grant_count: {$ref: '#/components/schemas/Count'}
@@ -1500,6 +1523,8 @@ components:
         recorded_at: {type: string, format: date-time}
         idempotency_key: {type: string, description: The header of every attempt.}
         attempt_count: {$ref: '#/components/schemas/Count'}
+        revision: {$ref: '#/components/schemas/Count', description: In quotation marks it is the `ETag`.}
+        is_resolved: {type: boolean, description: An operator has recorded the outcome.}
         detail: {type: string, description: The last result or the operator's note.}
         till: {type: string}
         sequence: {$ref: '#/components/schemas/Count'}

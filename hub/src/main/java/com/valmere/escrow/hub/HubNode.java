@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.archive.ArchiveService;
 import com.valmere.escrow.hub.directory.DirectoryPublisher;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
+import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.routing.LedgerServer;
@@ -18,6 +19,8 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,8 @@ public final class HubNode implements Node {
 
     private HubNode(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
         this.context = context;
-        this.ledger = new Ledger(context.id().group(), context.shardCount(), settings.initialStoreCount());
+        this.ledger = new Ledger(
+                context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
         DirectoryPublisher directory = DirectoryPublisher.start(context, ledger);
         this.replica = replicaFactory.startReplica(ledger);
 
@@ -82,6 +86,16 @@ public final class HubNode implements Node {
     @Override
     public CompletableFuture<Void> prepareShutdown() {
         return replica.transferLeadership();
+    }
+
+    private RecordFile openRecordFile(NodeContext context) {
+        try {
+            return new RecordFile(
+                    context.disk().openDirectory(Replica.STATE_DIRECTORY),
+                    corruption -> context.loop().execute(() -> replica.reportCorruption(corruption)));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the state directory of " + context.id(), e);
+        }
     }
 
     private Status getStatus() {

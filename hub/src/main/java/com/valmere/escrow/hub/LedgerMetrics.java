@@ -44,6 +44,14 @@ final class LedgerMetrics {
                 LedgerSummary::getOvercommittedKeyCount);
         registerSummaryGauge(
                 "pending_external_actions", "External actions not yet sent.", LedgerSummary::getPendingActionCount);
+        registerSummaryGauge(
+                "in_doubt_external_actions",
+                "External actions whose outcome an operator must find out.",
+                LedgerSummary::getInDoubtActionCount);
+        registerSummaryGauge(
+                "failed_external_actions",
+                "Rejected external actions that no operator has resolved.",
+                LedgerSummary::getFailedActionCount);
         registerSummaryGauge("merged_entries", "Report entries ever merged.", LedgerSummary::getMergedEntryCount);
         registerSummaryGauge("borrows", "Borrows ever requested.", LedgerSummary::getBorrowCount);
         registerSummaryGauge("grants", "Grants ever issued.", LedgerSummary::getGrantCount);

@@ -38,12 +38,25 @@ public final class SimulatedHubs {
 
     public final Simulator simulator;
     private final HubSettings settings;
+    private final RaftSettings raftSettings;
 
     public SimulatedHubs(long seed, int storeCount) {
         this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, new JdkHttpSender()));
     }
 
     public SimulatedHubs(Simulator simulator, HubSettings settings) {
+        this(simulator, settings, RaftSettings.SHARD);
+    }
+
+    public static SimulatedHubs createWithSnapshotInterval(int entryCount) {
+        return new SimulatedHubs(
+                new Simulator(1, SHARD_COUNT),
+                new HubSettings(1, null, null, new JdkHttpSender()),
+                RaftSettings.SHARD.withSnapshotInterval(entryCount));
+    }
+
+    private SimulatedHubs(Simulator simulator, HubSettings settings, RaftSettings raftSettings) {
+        this.raftSettings = raftSettings;
         this.simulator = simulator;
         this.settings = settings;
         simulator.getNetwork().setConditions(SimulatedHubs::getLinkConditions);
@@ -72,7 +85,7 @@ public final class SimulatedHubs {
     public void startNode(NodeId id) {
         SimulatedHost host = simulator.getHost(id);
         NodeContext context = host.start();
-        HubNode.start(context, new RaftReplicaFactory(context, RaftSettings.SHARD), settings)
+        HubNode.start(context, new RaftReplicaFactory(context, raftSettings), settings)
                 .registerRoutes(host.getRoutes());
     }
 

@@ -129,7 +129,8 @@ public final class SimulatedHost {
 
     /**
      * Sends an HTTP request to the node. Tokens are not checked. The future fails with {@link
-     * java.net.ConnectException} if no process runs or the process ends before it answers. There is no timeout.
+     * java.net.ConnectException} if no process runs or the process ends before it answers. There is no timeout;
+     * cancelling the future is like closing the connection.
      */
     public CompletableFuture<HttpResponse> sendRequest(
             String method, String target, Map<String, String> headers, byte[] body) {

@@ -44,7 +44,7 @@ final class SimulatedHttpServer {
         loop.execute(() -> {
             try {
                 router.match(method, target)
-                        .invoke(caseInsensitiveHeaders::get, body)
+                        .invoke(caseInsensitiveHeaders::get, body, () -> !result.isCancelled())
                         .thenAccept(response -> respond(result, response));
             } catch (Problem problem) {
                 respond(result, problem.toResponse());

@@ -20,6 +20,7 @@ import com.valmere.escrow.runtime.http.Routes.Access;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists the outbox, and lets an operator retry or resolve an action that is failed or in doubt. */
@@ -38,7 +39,7 @@ final class ActionEndpoints {
                 "GET",
                 "/v1/external-actions/{id}",
                 Access.READ,
-                request -> readAction(request).thenApply(action -> HttpResponse.ofJson(200, describeAction(action))));
+                request -> readAction(request).thenApply(ActionEndpoints::toResponse));
         routes.add("POST", "/v1/external-actions/{id}/retry", Access.ADMIN, this::retryAction);
         routes.add("POST", "/v1/external-actions/{id}/resolve", Access.ADMIN, this::resolveAction);
     }
@@ -76,7 +77,8 @@ final class ActionEndpoints {
     }
 
     private CompletableFuture<HttpResponse> resolveAction(HttpRequest request) {
-        ActionProgress.Builder progress = ActionProgress.newBuilder().setDetail("resolved by an operator");
+        ActionProgress.Builder progress =
+                ActionProgress.newBuilder().setIsResolved(true).setDetail("resolved by an operator");
         new ObjectReader()
                 .requireField(Field.STATE, json -> progress.setState(parseState(json.readChoice("done", "failed"))))
                 .allowField(
@@ -88,7 +90,11 @@ final class ActionEndpoints {
     }
 
     private CompletableFuture<HttpResponse> changeAction(HttpRequest request, ActionProgress.Builder progress) {
+        OptionalLong expectedRevision = EntityTags.getExpectedVersion(request);
         return readAction(request).thenCompose(action -> {
+            if (expectedRevision.orElse(action.getRevision()) != action.getRevision()) {
+                throw Shards.createVersionProblem();
+            }
             State state = action.getProgress().getState();
             if (state != State.STATE_FAILED && state != State.STATE_IN_DOUBT) {
                 throw new Problem(409, "conflict", "only a failed or in_doubt action can be retried or resolved")
@@ -99,13 +105,17 @@ final class ActionEndpoints {
                     .setId(action.getId())
                     .setExpectedRevision(action.getRevision())
                     .setProgress(progress);
-            return shards.submit(
-                            getShard(action.getId()), LedgerCommand.newBuilder().setUpdateAction(update))
-                    .thenApply(_ -> HttpResponse.ofJson(
-                            200,
-                            describeAction(
-                                    action.toBuilder().setProgress(progress).build())));
+            return shards.submitIfAwaited(
+                            getShard(action.getId()), LedgerCommand.newBuilder().setUpdateAction(update), request)
+                    .thenApply(_ -> toResponse(action.toBuilder()
+                            .setRevision(action.getRevision() + 1)
+                            .setProgress(progress)
+                            .build()));
         });
+    }
+
+    private static HttpResponse toResponse(ExternalAction action) {
+        return EntityTags.addTag(HttpResponse.ofJson(200, describeAction(action)), action.getRevision());
     }
 
     private int getShard(long actionId) {
@@ -135,6 +145,8 @@ final class ActionEndpoints {
         fields.put("recorded_at", ApiValues.formatTime(action.getRecordedAtMs()));
         fields.put("idempotency_key", ActionDocuments.getIdempotencyKey(action));
         fields.put("attempt_count", action.getProgress().getAttemptCount());
+        fields.put("revision", action.getRevision());
+        fields.put("is_resolved", action.getProgress().getIsResolved());
         fields.put("detail", action.getProgress().getDetail());
         return fields;
     }

@@ -33,6 +33,8 @@ final class ChainEndpoints {
             new Counter("compensation_count", LedgerSummary::getCompensationCount),
             new Counter("overcommitted_key_count", LedgerSummary::getOvercommittedKeyCount),
             new Counter("pending_action_count", LedgerSummary::getPendingActionCount),
+            new Counter("in_doubt_action_count", LedgerSummary::getInDoubtActionCount),
+            new Counter("failed_action_count", LedgerSummary::getFailedActionCount),
             new Counter("merged_entry_count", LedgerSummary::getMergedEntryCount),
             new Counter("borrow_count", LedgerSummary::getBorrowCount),
             new Counter("grant_count", LedgerSummary::getGrantCount),
@@ -81,7 +83,8 @@ final class ChainEndpoints {
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
                                 ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
                 .readBody(request.getBody());
-        return shards.submitAll(LedgerCommand.newBuilder().setUpdateSettings(settings))
+        return shards.callAll(shard ->
+                        shards.submitFenced(shard, LedgerCommand.newBuilder().setUpdateSettings(settings), request))
                 .thenCompose(_ -> readSettings(request));
     }
 

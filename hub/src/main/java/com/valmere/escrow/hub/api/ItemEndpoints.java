@@ -115,7 +115,8 @@ final class ItemEndpoints {
     private CompletableFuture<HttpResponse> readItem(HttpRequest request, int status) {
         String sku = QueryParameters.getSku(request);
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItem(sku), request)
-                .thenApply(result -> HttpResponse.ofJson(status, Item.of(getOnlyItem(result, sku))));
+                .thenApply(result -> getOnlyItem(result, sku))
+                .thenApply(item -> EntityTags.addTag(HttpResponse.ofJson(status, Item.of(item)), item.getVersion()));
     }
 
     /** Without {@code limit}, lists every store, so that one read gives slices that add up to the item's {@code held}. */
@@ -148,8 +149,9 @@ final class ItemEndpoints {
                                 json.isAtNull() ? DEFAULT_OVERSELL_LIMIT : json.readInteger(0, Limits.MAX_BALANCE)))
                 .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
                 .readBody(request.getBody());
+        EntityTags.getExpectedVersion(request).ifPresent(put::setExpectedVersion);
         int shard = getShard(put.getSku());
-        return shards.submit(shard, LedgerCommand.newBuilder().setPutItem(put))
+        return shards.submitFenced(shard, LedgerCommand.newBuilder().setPutItem(put), request)
                 .thenCompose(result -> propagation.awaitCommand(shard, result))
                 .thenCompose(result -> readItem(request, getStatus(result)));
     }

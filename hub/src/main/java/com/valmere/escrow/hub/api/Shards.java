@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.List;
@@ -25,6 +26,24 @@ record Shards(LedgerClient client, int count) {
 
     CompletableFuture<CommandResult> submit(int shard, LedgerCommand.Builder command) {
         return client.submit(shard, command.build()).thenApply(result -> checkStatus(command, result));
+    }
+
+    /**
+     * Submits a write that cannot overwrite a later one, however long it is delayed. It first commits a fencing token.
+     * A request that the client sends after this one has failed, or after abandoning it, gets a higher token.
+     */
+    CompletableFuture<CommandResult> submitFenced(int shard, LedgerCommand.Builder command, HttpRequest request) {
+        return submit(shard, LedgerCommand.newBuilder().setIssueFencingToken(Tick.getDefaultInstance()))
+                .thenCompose(token ->
+                        submitIfAwaited(shard, command.clone().setFencingToken(token.getLedgerIndex()), request));
+    }
+
+    /** Submits a conditional write, unless the client has given up and may have sent a later one since. */
+    CompletableFuture<CommandResult> submitIfAwaited(int shard, LedgerCommand.Builder command, HttpRequest request) {
+        return request.isAbandoned()
+                ? CompletableFuture.failedFuture(
+                        new Problem(503, "outcome_unknown", "the client closed the connection"))
+                : submit(shard, command);
     }
 
     /** The shards commit independently, so after a failure the caller must repeat {@code command}. */
@@ -49,10 +68,18 @@ record Shards(LedgerClient client, int count) {
                 throw createProblem(409, "insufficient_stock", result, "quantity would remove more than on_hand");
             case STATUS_IDEMPOTENCY_CONFLICT ->
                 throw createProblem(
-                        422, "idempotency_conflict", result, "Idempotency-Key was already used with another request");
+                        422,
+                        "idempotency_conflict",
+                        result,
+                        "Idempotency-Key was already used with another request for this item");
+            case STATUS_VERSION_MISMATCH -> throw createVersionProblem();
             case STATUS_CONFLICT, UNRECOGNIZED ->
                 throw createProblem(409, "conflict", result, "the request does not fit the current state");
         };
+    }
+
+    static Problem createVersionProblem() {
+        return new Problem(412, "version_mismatch", "If-Match is not the current ETag; read the resource again");
     }
 
     private static Problem createNotFoundProblem(LedgerCommand.Builder command) {

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.records.RecordTable;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.AdjustmentRecord;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -12,11 +13,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The hub's corrections to an item's stock, each applied once per idempotency key.
+ * The hub's corrections to an item's stock, each applied once per item and idempotency key.
  *
  * <p>A removal waits until the pool covers it or no live store holds a slice, so that no connected store can sell what
  * it removes. It states a fact, so it applies even if that leaves partitioned stores' slices unbacked.
@@ -27,7 +28,7 @@ final class Adjustments {
     private final WatchedKeys watchedKeys;
     private final Records records;
     private final LedgerClock clock;
-    private final Map<String, AdjustmentRecord> recordByIdempotencyKey = new LinkedHashMap<>();
+    private final RecordTable<AdjustmentRecord> decidedAdjustments;
     private final Long2ObjectSortedMap<ArrayDeque<Adjustment>> waitingRemovals = new Long2ObjectAVLTreeMap<>();
 
     Adjustments(Catalog catalog, Grants grants, WatchedKeys watchedKeys, Records records, LedgerClock clock) {
@@ -36,6 +37,7 @@ final class Adjustments {
         this.watchedKeys = watchedKeys;
         this.records = records;
         this.clock = clock;
+        this.decidedAdjustments = new RecordTable<>(records.file, "adjustments", AdjustmentRecord.parser());
     }
 
     /** Returns the keys that a removal waits for. They get no grants meanwhile. */
@@ -50,7 +52,7 @@ final class Adjustments {
         }
         Adjustment adjustment =
                 command.toBuilder().setSku(catalog.getLabel(item).getSku()).build();
-        AdjustmentRecord earlier = recordByIdempotencyKey.get(adjustment.getIdempotencyKey());
+        AdjustmentRecord earlier = findRecord(item.getKey(), adjustment);
         if (earlier != null) {
             return earlier.getAdjustment().equals(adjustment)
                     ? Results.of(earlier.getStatus()).setIsReplayed(true)
@@ -63,9 +65,8 @@ final class Adjustments {
             advanceRemovals(item);
         }
         watchedKeys.touch(item);
-        return Results.of(recordByIdempotencyKey
-                .getOrDefault(adjustment.getIdempotencyKey(), AdjustmentRecord.getDefaultInstance())
-                .getStatus());
+        return Results.of(
+                Objects.requireNonNull(findRecord(item.getKey(), adjustment)).getStatus());
     }
 
     /** Applies or refuses the key's removals that no longer wait, and recalls for the first one that does. */
@@ -109,25 +110,43 @@ final class Adjustments {
         setStatus(item.getKey(), adjustment, Status.STATUS_CREATED);
     }
 
+    private @Nullable AdjustmentRecord findRecord(long key, Adjustment adjustment) {
+        return waitingRemovals.getOrDefault(key, new ArrayDeque<>()).stream()
+                .filter(removal -> removal.getIdempotencyKey().equals(adjustment.getIdempotencyKey()))
+                .map(removal -> createRecord(key, removal, Status.STATUS_PENDING))
+                .findAny()
+                .orElseGet(() -> decidedAdjustments.find(getRecordKey(key, adjustment)));
+    }
+
     private void setStatus(long key, Adjustment adjustment, Status status) {
-        putRecord(AdjustmentRecord.newBuilder()
-                .setKey(key)
-                .setAdjustment(adjustment)
-                .setStatus(status)
-                .build());
+        putRecord(createRecord(key, adjustment, status));
     }
 
     private void putRecord(AdjustmentRecord record) {
-        recordByIdempotencyKey.put(record.getAdjustment().getIdempotencyKey(), record);
         if (record.getStatus() == Status.STATUS_PENDING) {
             waitingRemovals
                     .computeIfAbsent(record.getKey(), _ -> new ArrayDeque<>())
                     .addLast(record.getAdjustment());
+        } else {
+            decidedAdjustments.put(getRecordKey(record.getKey(), record.getAdjustment()), record);
         }
     }
 
+    private static String getRecordKey(long key, Adjustment adjustment) {
+        return key + "/" + adjustment.getIdempotencyKey();
+    }
+
+    private static AdjustmentRecord createRecord(long key, Adjustment adjustment, Status status) {
+        return AdjustmentRecord.newBuilder()
+                .setKey(key)
+                .setAdjustment(adjustment)
+                .setStatus(status)
+                .build();
+    }
+
     void saveTo(LedgerImage.Builder image) {
-        image.addAllAdjustments(recordByIdempotencyKey.values());
+        waitingRemovals.forEach((key, removals) ->
+                removals.forEach(removal -> image.addAdjustments(createRecord(key, removal, Status.STATUS_PENDING))));
     }
 
     void restoreFrom(LedgerImage image) {

@@ -47,8 +47,9 @@ final class Catalog {
         return labels.get(item.getIndex());
     }
 
-    void rename(Item item, String name) {
-        labels.set(item.getIndex(), getLabel(item).toBuilder().setName(name).build());
+    /** Replaces an item's label with one that has the same sku and unit. */
+    void setLabel(Item item, ItemLabel label) {
+        labels.set(item.getIndex(), label);
     }
 
     /** Adds an item without stock. The same command must call {@link #publishItems}. */

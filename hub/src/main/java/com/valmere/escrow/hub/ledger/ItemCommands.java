@@ -23,6 +23,14 @@ record ItemCommands(
 
     /** Applies each item's first import row, and skips any later one. */
     CommandResult.Builder importItems(ImportItems command) {
+        for (ImportItems.Row row : command.getRowsList()) {
+            Item item = catalog.findItem(row.getSku());
+            if (item != null
+                    && !item.hasFlag(Escrow.Flag.IMPORTED)
+                    && catalog.getLabel(item).getUnit() != row.getUnit()) {
+                return Results.ofConflict("item " + row.getSku() + " exists with another unit, which cannot change");
+            }
+        }
         int firstNewIndex = table.getItemCount();
         int appliedCount = 0;
         long totalStock = 0;
@@ -36,6 +44,12 @@ record ItemCommands(
                         .build());
             } else if (item.hasFlag(Escrow.Flag.IMPORTED)) {
                 continue;
+            } else if (catalog.getLabel(item).getName().isEmpty()) {
+                catalog.setLabel(
+                        item,
+                        catalog.getLabel(item).toBuilder()
+                                .setName(row.getName())
+                                .build());
             }
             item.setImported(row.getStock());
             item.addBalance(row.getStock(), clock.getElapsedMs());
@@ -72,8 +86,12 @@ record ItemCommands(
         return Results.ofImport(command.getStoresCount(), appliedCount);
     }
 
-    CommandResult.Builder putItem(PutItem command) {
+    CommandResult.Builder putItem(PutItem command, long fencingToken) {
         Item item = catalog.findItem(command.getSku());
+        if (command.hasExpectedVersion()
+                && (item == null || catalog.getLabel(item).getVersion() != command.getExpectedVersion())) {
+            return Results.of(CommandResult.Status.STATUS_VERSION_MISMATCH);
+        }
         boolean isNew = item == null;
         if (item == null) {
             item = catalog.addItem(ItemLabel.newBuilder()
@@ -85,17 +103,26 @@ record ItemCommands(
                 && command.getUnit() != catalog.getLabel(item).getUnit()) {
             return Results.ofConflict("unit cannot change, because every recorded quantity is in that unit");
         }
-        if (command.hasName()) {
-            catalog.rename(item, command.getName());
+        updateFields(item, command, fencingToken);
+        watchedKeys.touchIfNeeded(item);
+        return Results.of(isNew ? CommandResult.Status.STATUS_CREATED : CommandResult.Status.STATUS_OK);
+    }
+
+    /** Skips each field that a later request has written, even if that request left its value unchanged. */
+    private void updateFields(Item item, PutItem command, long fencingToken) {
+        ItemLabel.Builder label = catalog.getLabel(item).toBuilder();
+        if (command.hasName() && fencingToken >= label.getNameToken()) {
+            label.setNameToken(fencingToken).setName(command.getName());
         }
-        if (command.hasOversellLimit()) {
+        if (command.hasOversellLimit() && fencingToken >= label.getOversellLimitToken()) {
+            label.setOversellLimitToken(fencingToken);
             item.setOversellLimit(
                     Math.clamp(command.getOversellLimit(), Item.DEFAULT_OVERSELL_LIMIT, Quantities.LIMIT));
         }
-        if (command.hasBlocked()) {
+        if (command.hasBlocked() && fencingToken >= label.getBlockedToken()) {
+            label.setBlockedToken(fencingToken);
             catalog.setBlocked(item, command.getBlocked());
         }
-        watchedKeys.touchIfNeeded(item);
-        return Results.of(isNew ? CommandResult.Status.STATUS_CREATED : CommandResult.Status.STATUS_OK);
+        catalog.setLabel(item, label.setVersion(label.getVersion() + 1).build());
     }
 }

@@ -2,12 +2,14 @@ package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.RecordFileImage;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -15,14 +17,14 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard of the master ledger: a pure state machine over {@link LedgerCommand}s, with no I/O, clock, thread or
- * randomness. Confined to the node's event loop.
+ * One shard of the master ledger: a pure state machine over {@link LedgerCommand}s, with no clock, thread or
+ * randomness, and no I/O but its {@link RecordFile}. Confined to the node's event loop.
  */
 public final class Ledger implements StateMachine<CommandResult> {
     public static final long TICK_INTERVAL_MS = 100;
@@ -30,14 +32,16 @@ public final class Ledger implements StateMachine<CommandResult> {
     private final int shardNumber;
     private final int shardCount;
     private final int initialStoreCount;
+    private final RecordFile recordFile;
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
     private Shard shard;
 
     /** Creates an empty shard with sessions for stores 1 to {@code initialStoreCount}. */
-    public Ledger(int shardNumber, int shardCount, int initialStoreCount) {
+    public Ledger(int shardNumber, int shardCount, int initialStoreCount, RecordFile recordFile) {
         this.shardNumber = shardNumber;
         this.shardCount = shardCount;
         this.initialStoreCount = initialStoreCount;
+        this.recordFile = recordFile;
         this.shard = createInitialShard();
     }
 
@@ -116,9 +120,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.needsTick();
     }
 
-    /** Returns a live view, in id order. */
-    public Collection<ExternalAction> getPendingActions() {
-        return shard.records.getPendingActions();
+    /** Returns a live view, by id. */
+    public Long2ObjectSortedMap<ExternalAction> getPendingActions() {
+        return shard.records.actions.getPendingActions();
     }
 
     /** Returns the Raft index of the last command. */
@@ -146,18 +150,19 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     @Override
     public void restoreSnapshot(InputStream input) throws IOException {
-        Shard restored = new Shard(shardNumber, shardCount);
+        Shard restored = new Shard(shardNumber, shardCount, recordFile);
         LedgerSnapshot.restore(restored, input);
         replaceShard(restored);
     }
 
     @Override
-    public void reset() {
+    public void reset() throws IOException {
+        recordFile.restoreImage(RecordFileImage.getDefaultInstance());
         replaceShard(createInitialShard());
     }
 
     private Shard createInitialShard() {
-        Shard initial = new Shard(shardNumber, shardCount);
+        Shard initial = new Shard(shardNumber, shardCount, recordFile);
         for (int store = 1; store <= initialStoreCount; store++) {
             initial.sessions.add(store);
         }

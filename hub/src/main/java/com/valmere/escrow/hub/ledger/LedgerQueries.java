@@ -1,8 +1,10 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.records.RecordList;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;
@@ -16,6 +18,7 @@ import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
@@ -43,7 +46,9 @@ final class LedgerQueries {
             case GET_ITEM -> findItem(query.getGetItem(), this::addItem);
             case GET_ITEM_SLICES -> findItem(query.getGetItemSlices(), this::addItemWithSlices);
             case GET_BALANCE -> findBalance(query.getGetBalance());
-            case GET_ACTION -> result.addAllActions(records.findAction(query.getGetAction()));
+            case GET_ACTION ->
+                Optional.ofNullable(records.actions.findAction(query.getGetAction()))
+                        .ifPresent(result::addActions);
             case GET_SUMMARY -> result.setSummary(createSummary());
             case COUNT_LAGGING_STORES -> countLaggingStores(query.getCountLaggingStores());
             case LIST_SESSIONS -> listSessions(query.getListSessions());
@@ -55,9 +60,9 @@ final class LedgerQueries {
             case LIST_SKUS -> listSkus(query.getListSkus());
             case LIST_STORE_SLICES -> listStoreSlices(query.getListStoreSlices());
             case LIST_COMPENSATIONS ->
-                result.addAllCompensations(getRecordPage(query.getListCompensations(), records.getCompensations()));
+                result.addAllCompensations(getRecordPage(query.getListCompensations(), records.compensations));
             case LIST_ACTIONS -> listActions(query);
-            case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.getFeedEntries()));
+            case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries));
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
@@ -141,13 +146,8 @@ final class LedgerQueries {
     /** The cursor is a record id. */
     private void listActions(LedgerQuery query) {
         Page page = query.getListActions();
-        List<ExternalAction> actions = shard.records.getActions();
-        int firstIndex = Math.clamp(shard.records.getIndexAfter(page.getAfter()), 0, actions.size());
-        List<ExternalAction> found = actions.subList(firstIndex, actions.size()).stream()
-                .filter(action ->
-                        !query.hasActionState() || action.getProgress().getState() == query.getActionState())
-                .limit(page.getLimit() + 1L)
-                .toList();
+        List<ExternalAction> found = shard.records.actions.listActions(
+                page.getAfter(), query.hasActionState() ? query.getActionState() : null, page.getLimit() + 1);
         result.addAllActions(found.subList(0, Math.min(found.size(), page.getLimit())));
         if (found.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(found.get(page.getLimit() - 1).getId());
@@ -155,13 +155,13 @@ final class LedgerQueries {
     }
 
     /** The cursor is a record id. */
-    private <T> List<T> getRecordPage(Page page, List<T> records) {
-        int firstIndex = Math.clamp(shard.records.getIndexAfter(page.getAfter()), 0, records.size());
-        int endIndex = endPage(page, firstIndex, records.size());
-        if (result.hasNext()) {
-            result.setNext(shard.records.getId(endIndex - 1));
+    private <T extends MessageLite> List<T> getRecordPage(Page page, RecordList<T> records) {
+        long firstIndex = shard.records.ids.getIndexAfter(page.getAfter());
+        List<T> found = records.readRange(firstIndex, page.getLimit());
+        if (firstIndex + found.size() < records.getSize()) {
+            result.setNext(shard.records.ids.getId(firstIndex + found.size() - 1));
         }
-        return records.subList(firstIndex, endIndex);
+        return found;
     }
 
     /** The cursor is the first index of the page. */
@@ -206,7 +206,8 @@ final class LedgerQueries {
                 .setOversellLimit(item.getOversellLimit())
                 .setBlocked(item.hasFlag(Escrow.Flag.BLOCKED))
                 .setImported(item.getImported())
-                .setAdjusted(item.getAdjusted()));
+                .setAdjusted(item.getAdjusted())
+                .setVersion(label.getVersion()));
     }
 
     private void addItemWithSlices(Item item) {
@@ -239,9 +240,11 @@ final class LedgerQueries {
                 .setSettings(shard.settings.getValues())
                 .setItemCount(table.getItemCount())
                 .setAccountCount(table.getBalanceCount())
-                .setCompensationCount(shard.records.getCompensations().size())
+                .setCompensationCount(shard.records.compensations.getSize())
                 .setOvercommittedKeyCount((int) overcommittedKeyCount)
-                .setPendingActionCount(shard.records.getPendingActions().size())
+                .setPendingActionCount(shard.records.actions.getPendingActions().size())
+                .setInDoubtActionCount(shard.records.actions.getInDoubtCount())
+                .setFailedActionCount(shard.records.actions.getUnresolvedFailureCount())
                 .setMergedEntryCount(shard.workCounts.mergedEntryCount)
                 .setBorrowCount(shard.workCounts.borrowCount)
                 .setGrantCount(shard.workCounts.grantCount)

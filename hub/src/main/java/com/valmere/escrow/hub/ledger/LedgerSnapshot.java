@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.replication.Snapshot;
 import java.io.DataInputStream;
@@ -8,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 
 /** A shard at one index. The format is the version, the table's pages, then a length-prefixed {@link LedgerImage}. */
 final class LedgerSnapshot implements Snapshot {
@@ -31,7 +33,9 @@ final class LedgerSnapshot implements Snapshot {
             throw new IOException("the ledger snapshot has version " + version + ", expected " + FORMAT_VERSION);
         }
         shard.table.readFrom(data);
-        shard.restoreFrom(LedgerImage.parseDelimitedFrom(data));
+        LedgerImage image = LedgerImage.parseDelimitedFrom(data);
+        shard.records.file.restoreImage(image.getRecordFile());
+        shard.restoreFrom(image);
     }
 
     @Override
@@ -40,6 +44,11 @@ final class LedgerSnapshot implements Snapshot {
         data.writeInt(FORMAT_VERSION);
         frozenTable.writeTo(data);
         image.writeDelimitedTo(data);
+    }
+
+    @Override
+    public List<FilePrefix> getFiles() {
+        return RecordFile.listFiles(image.getRecordFile());
     }
 
     @Override

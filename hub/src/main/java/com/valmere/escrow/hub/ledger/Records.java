@@ -1,97 +1,48 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.wire.ActionProgress;
-import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.records.RecordList;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerImage;
-import com.valmere.escrow.hub.wire.UpdateAction;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
 
-/**
- * What the shard has decided: compensations, the feed, and the outbox of external actions.
- *
- * <p>Record {@code n} of a list, from 1, has the id {@code n * shardCount + shard - 1}.
- */
+/** What the shard has decided, and keeps for ever: compensations, the feed, and the outbox of external actions. */
 final class Records {
-    private final int shard;
-    private final int shardCount;
+    final RecordFile file;
+    final RecordIds ids;
+    final RecordList<Compensation> compensations;
+    final RecordList<FeedEntry> feedEntries;
+    final ExternalActions actions;
+
     private final LedgerClock clock;
     private final Settings settings;
-    private final List<Compensation> compensations = new ArrayList<>();
-    private final List<FeedEntry> feedEntries = new ArrayList<>();
-    private final List<ExternalAction> actions = new ArrayList<>();
-    private final Long2ObjectSortedMap<ExternalAction> pendingActions = new Long2ObjectAVLTreeMap<>();
 
-    Records(int shard, int shardCount, LedgerClock clock, Settings settings) {
-        this.shard = shard;
-        this.shardCount = shardCount;
+    Records(RecordFile file, RecordIds ids, LedgerClock clock, Settings settings) {
+        this.file = file;
+        this.ids = ids;
         this.clock = clock;
         this.settings = settings;
-    }
-
-    List<Compensation> getCompensations() {
-        return compensations;
-    }
-
-    List<FeedEntry> getFeedEntries() {
-        return feedEntries;
-    }
-
-    List<ExternalAction> getActions() {
-        return actions;
-    }
-
-    Collection<ExternalAction> getPendingActions() {
-        return pendingActions.values();
-    }
-
-    long getId(long index) {
-        return (index + 1) * shardCount + shard - 1;
-    }
-
-    /** Returns the index of the first record whose id exceeds {@code id}. */
-    long getIndexAfter(long id) {
-        return Math.max(0, id - shard + 1) / shardCount;
-    }
-
-    /** Returns the action with {@code id}, or an empty list. */
-    List<ExternalAction> findAction(long id) {
-        long index = getIndexAfter(id) - 1;
-        return index >= 0 && index < actions.size() && getId(index) == id
-                ? List.of(actions.get((int) index))
-                : List.of();
-    }
-
-    /** Returns a new set of the positions of the supplier charges that {@code store} has handed over. */
-    LongSet getChargedPositions(int store) {
-        return LongOpenHashSet.toSet(actions.stream()
-                .filter(action -> action.getStore() == store && action.hasSupplierCharge())
-                .mapToLong(action -> action.getSupplierCharge().getPosition()));
+        compensations = new RecordList<>(file, "compensations", Compensation.parser());
+        feedEntries = new RecordList<>(file, "feed", FeedEntry.parser());
+        actions = new ExternalActions(file, ids, clock);
     }
 
     void addCompensation(Compensation.Builder builder) {
-        Compensation compensation = builder.setId(getId(compensations.size()))
+        Compensation compensation = builder.setId(ids.getId(compensations.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build();
         compensations.add(compensation);
         addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation));
         if (settings.getValues().getSendsCompensationNotices()) {
-            addAction(ExternalAction.newBuilder()
+            actions.addAction(ExternalAction.newBuilder()
                     .setStore(compensation.getStore())
                     .setCompensationNotice(compensation));
         }
     }
 
     void addFeedEntry(FeedEntry.Builder entry) {
-        feedEntries.add(entry.setId(getId(feedEntries.size()))
+        feedEntries.add(entry.setId(ids.getId(feedEntries.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build());
     }
@@ -106,48 +57,18 @@ final class Records {
         }
     }
 
-    void addAction(ExternalAction.Builder builder) {
-        ExternalAction action = builder.setId(getId(actions.size()))
-                .setRecordedAtMs(clock.getWallTimeMs())
-                .build();
-        actions.add(action);
-        trackAction(action);
-    }
-
-    CommandResult.Builder updateAction(UpdateAction update) {
-        List<ExternalAction> found = findAction(update.getId());
-        if (found.isEmpty()) {
-            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
-        }
-        int revision = found.getFirst().getRevision();
-        if (revision != update.getExpectedRevision()) {
-            return Results.ofConflict("action " + update.getId() + " is at revision " + revision);
-        }
-        ExternalAction action = found.getFirst().toBuilder()
-                .setRevision(revision + 1)
-                .setProgress(update.getProgress())
-                .build();
-        actions.set((int) getIndexAfter(action.getId()) - 1, action);
-        trackAction(action);
-        return Results.ofOk();
-    }
-
-    private void trackAction(ExternalAction action) {
-        if (action.getProgress().getState() == ActionProgress.State.STATE_PENDING) {
-            pendingActions.put(action.getId(), action);
-        } else {
-            pendingActions.remove(action.getId());
-        }
-    }
-
     void saveTo(LedgerImage.Builder image) {
-        image.addAllCompensations(compensations).addAllFeedEntries(feedEntries).addAllActions(actions);
+        image.setRecordFile(file.captureImage())
+                .setCompensationPageCount(compensations.getPageCount())
+                .addAllCompensations(compensations.getTail())
+                .setFeedPageCount(feedEntries.getPageCount())
+                .addAllFeedEntries(feedEntries.getTail());
+        actions.saveTo(image);
     }
 
     void restoreFrom(LedgerImage image) {
-        compensations.addAll(image.getCompensationsList());
-        feedEntries.addAll(image.getFeedEntriesList());
-        actions.addAll(image.getActionsList());
-        actions.forEach(this::trackAction);
+        compensations.restore(image.getCompensationPageCount(), image.getCompensationsList());
+        feedEntries.restore(image.getFeedPageCount(), image.getFeedEntriesList());
+        actions.restoreFrom(image);
     }
 }

@@ -14,7 +14,6 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 
@@ -76,11 +75,10 @@ record ReportMerger(
         finalReport.getIntentsList().forEach(accounts::createIfAbsent);
         session.stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
-        LongSet chargedPositions = records.getChargedPositions(session.getStore());
         for (Report report : reports) {
             KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, new LongAVLTreeSet()));
             report.getSupplierChargesList().stream()
-                    .filter(charge -> chargedPositions.add(charge.getPosition()))
+                    .filter(charge -> !records.actions.hasCharge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
         }
         sessionCommands.restartSession(session, epoch);
@@ -205,7 +203,7 @@ record ReportMerger(
     }
 
     private void addCharge(Session session, SupplierCharge charge) {
-        records.addAction(
+        records.actions.addAction(
                 ExternalAction.newBuilder().setStore(session.getStore()).setSupplierCharge(charge));
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.ReclaimPolicy;
 
@@ -12,14 +13,38 @@ final class Settings {
             .setSendsCompensationNotices(false)
             .setReclaimPolicy(ReclaimPolicy.RECLAIM_POLICY_FULL)
             .build();
+    private long allowanceCapToken;
+    private long reclaimPolicyToken;
 
     LedgerSettings getValues() {
         return values;
     }
 
-    /** Changes the fields that are present in {@code changes}. */
-    void update(LedgerSettings changes) {
-        values = values.toBuilder().mergeFrom(changes).build();
+    /** Changes the fields that are present in {@code changes}, unless a higher fencing token has written them. */
+    void update(LedgerSettings changes, long fencingToken) {
+        LedgerSettings.Builder updated = values.toBuilder();
+        if (changes.hasRoamingAllowanceCap() && fencingToken >= allowanceCapToken) {
+            updated.setRoamingAllowanceCap(changes.getRoamingAllowanceCap());
+            allowanceCapToken = fencingToken;
+        }
+        if (changes.hasReclaimPolicy() && fencingToken >= reclaimPolicyToken) {
+            updated.setReclaimPolicy(changes.getReclaimPolicy());
+            reclaimPolicyToken = fencingToken;
+        }
+        if (changes.hasSendsCompensationNotices()) {
+            updated.setSendsCompensationNotices(changes.getSendsCompensationNotices());
+        }
+        values = updated.build();
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        image.setSettings(values).setAllowanceCapToken(allowanceCapToken).setReclaimPolicyToken(reclaimPolicyToken);
+    }
+
+    void restoreFrom(LedgerImage image) {
+        values = image.getSettings();
+        allowanceCapToken = image.getAllowanceCapToken();
+        reclaimPolicyToken = image.getReclaimPolicyToken();
     }
 
     long getRoamingAllowanceCap() {

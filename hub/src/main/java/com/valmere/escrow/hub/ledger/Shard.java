@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
@@ -28,10 +29,10 @@ final class Shard {
     private final ItemCommands itemCommands;
     private final SessionCommands sessionCommands;
 
-    Shard(int shard, int shardCount) {
+    Shard(int shard, int shardCount, RecordFile recordFile) {
         table = new EscrowTable(shard, shardCount);
         watchedKeys = new WatchedKeys(table);
-        records = new Records(shard, shardCount, clock, settings);
+        records = new Records(recordFile, new RecordIds(shard, shardCount), clock, settings);
         AllocationPolicy policy = new AllocationPolicy(sessions, clock, shardCount);
         Grants grants = new Grants(sessions, policy, clock, settings, workCounts);
         catalog = new Catalog(table, sessions, grants, policy);
@@ -81,12 +82,13 @@ final class Shard {
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand());
-            case PUT_ITEM -> itemCommands.putItem(command.getPutItem());
+            case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
+            case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
             case ADJUST_ITEM -> adjustments.adjust(command.getAdjustItem());
-            case UPDATE_ACTION -> records.updateAction(command.getUpdateAction());
+            case UPDATE_ACTION -> records.actions.updateAction(command.getUpdateAction());
             case UPDATE_SETTINGS -> {
-                settings.update(command.getUpdateSettings());
+                settings.update(command.getUpdateSettings(), command.getFencingToken());
                 watchedKeys.getAll().forEach(this::touchKey);
                 yield Results.ofOk();
             }
@@ -122,8 +124,8 @@ final class Shard {
 
     /** Returns all state but the table. It shares only immutable messages with this shard. */
     LedgerImage toImage() {
-        LedgerImage.Builder image =
-                LedgerImage.newBuilder().setClock(clock.toImage()).setSettings(settings.getValues());
+        LedgerImage.Builder image = LedgerImage.newBuilder().setClock(clock.toImage());
+        settings.saveTo(image);
         workCounts.saveTo(image);
         sessions.saveTo(image);
         catalog.saveTo(image);
@@ -141,7 +143,7 @@ final class Shard {
     /** Restores a new shard, after its table. */
     void restoreFrom(LedgerImage image) {
         clock.restore(image.getClock());
-        settings.update(image.getSettings());
+        settings.restoreFrom(image);
         workCounts.restoreFrom(image);
         sessions.restoreFrom(image);
         catalog.restoreFrom(image);

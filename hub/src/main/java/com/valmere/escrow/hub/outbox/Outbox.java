@@ -110,7 +110,7 @@ public final class Outbox {
     }
 
     private void queueNewActions() {
-        Collection<ExternalAction> pendingActions = ledger.getPendingActions();
+        Collection<ExternalAction> pendingActions = ledger.getPendingActions().values();
         // An id leaves knownActionIds at its next turn after the action ended, so equal sizes hide nothing for long.
         if (pendingActions.size() == knownActionIds.size()) {
             return;
@@ -141,10 +141,7 @@ public final class Outbox {
     }
 
     private @Nullable ExternalAction getPendingAction(long id) {
-        return ledger.query(LedgerQuery.newBuilder().setGetAction(id).build()).getActionsList().stream()
-                .filter(action -> action.getProgress().getState() == State.STATE_PENDING)
-                .findAny()
-                .orElse(null);
+        return ledger.getPendingActions().get(id);
     }
 
     private void beginAttempt(Destination destination, ExternalAction action, Runnable onFinished) {

@@ -50,7 +50,8 @@ public final class LedgerServer {
             case CURRENT_QUERY -> replica.awaitReadBarrier().thenApply(_ -> runQuery(request.getCurrentQuery()));
             case STALE_QUERY ->
                 replica.isReady()
-                        ? CompletableFuture.completedFuture(runQuery(request.getStaleQuery()))
+                        ? CompletableFuture.completedFuture(request.getStaleQuery())
+                                .thenApply(this::runQuery)
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
             case LIST_LINKS -> replica.awaitReadBarrier().thenApply(_ -> listLinks());
             case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));

@@ -105,6 +105,33 @@ class HubApiTest {
     }
 
     @Test
+    void idempotencyKeyIsScopedToItsItemOnEveryShard() {
+        List<String> skus = List.of("a", "b", "c", "d", "e", "f");
+        skus.forEach(sku -> hubs.importProduct(sku, 0));
+
+        for (String sku : skus) {
+            assertThat(hubs.adjustItem(sku, "delivery-7", "{'quantity':5,'reason':'count'}")
+                            .status())
+                    .isEqualTo(201);
+            assertThat(hubs.get("/v1/items/" + sku).getLong("on_hand")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void importNamesAnItemThatPutCreatedAndRefusesAnotherUnit() {
+        hubs.send("PUT", "/v1/items/ham", "{'blocked':true}");
+
+        Response refusal = hubs.send(
+                "POST", "/v1/imports/products", "{'rows':[{'sku':'ham','name':'Ham','unit':'gram','stock':900}]}");
+        assertThat(refusal.status()).isEqualTo(409);
+        assertThat(refusal.getText("detail")).contains("ham", "unit");
+        hubs.importProduct("ham", 9);
+
+        assertThat(hubs.get("/v1/items/ham").getText("name")).isEqualTo("Test");
+        assertThat(hubs.get("/v1/items/ham").getLong("on_hand")).isEqualTo(9);
+    }
+
+    @Test
     void removalWaitsUntilASilentHolderIsPartitioned() {
         hubs.importProduct("toy", 0);
         hubs.adjustItem("toy", "a", "{'quantity':30,'reason':'launch','allocation':'even'}");

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
@@ -17,7 +18,7 @@ class LedgerFormatTest {
 
     @Test
     void aVersion1SnapshotOpensWhole() throws IOException {
-        Ledger ledger = new Ledger(1, 1, 0);
+        Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
         try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream("snapshot-v1.gz"))) {
             ledger.restoreSnapshot(input);
         }

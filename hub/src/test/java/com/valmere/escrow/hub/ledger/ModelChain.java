@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -15,6 +16,9 @@ import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +31,7 @@ import java.util.stream.IntStream;
 final class ModelChain {
     static final Page FIRST_PAGE = Page.newBuilder().setLimit(10_000).build();
 
+    final SimulatedDisk disk = new SimulatedDisk(0);
     final Ledger ledger;
     final List<ModelStore> stores;
 
@@ -38,9 +43,21 @@ final class ModelChain {
     private int itemCount;
 
     ModelChain(int storeCount) {
-        ledger = new Ledger(1, 1, storeCount);
+        ledger = createLedger(storeCount, disk);
         stores = IntStream.rangeClosed(1, storeCount).mapToObj(ModelStore::new).toList();
         converge();
+    }
+
+    static Ledger createLedger(int storeCount, Disk disk) {
+        return new Ledger(1, 1, storeCount, new RecordFile(disk, _ -> {}));
+    }
+
+    /** Returns a new ledger that has restored a snapshot of {@link #ledger}, with a copy of its disk. */
+    Ledger restoreCopy() throws IOException {
+        byte[] snapshot = serialize(ledger.captureSnapshot());
+        Ledger copy = createLedger(0, disk.copy());
+        copy.restoreSnapshot(new ByteArrayInputStream(snapshot));
+        return copy;
     }
 
     static byte[] serialize(Snapshot snapshot) throws IOException {

@@ -9,7 +9,6 @@ import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.Snapshot;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,9 +62,7 @@ class RandomScheduleTest {
                 if (step == STEP_COUNT / 2) {
                     expectedSnapshot = ModelChain.serialize(chain.ledger.captureSnapshot());
                     snapshot = chain.ledger.captureSnapshot();
-                    Ledger follower = new Ledger(1, 1, 0);
-                    follower.restoreSnapshot(new ByteArrayInputStream(expectedSnapshot));
-                    chain.followers.add(follower);
+                    chain.followers.add(chain.restoreCopy());
                 }
             }
             chain.converge();

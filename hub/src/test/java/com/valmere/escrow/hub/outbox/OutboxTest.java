@@ -110,6 +110,39 @@ class OutboxTest {
     }
 
     @Test
+    void failedActionIsCountedUntilAnOperatorResolvesIt() {
+        startChain(1, 0);
+        receiver = request -> request.body().get("sequence").asInt() == 1 ? new Answered(400) : TIMEOUT;
+        addCharges("acme", 1, 3);
+        simulator.runFor(30_000);
+        assertThat(hubs.get("/v1/summary").getLong("failed_action_count")).isEqualTo(1);
+
+        changeOnlyAction("resolve", "{'state':'failed'}");
+
+        assertThat(hubs.get("/v1/summary").getLong("failed_action_count")).isZero();
+        assertThat(hubs.get("/v1/summary").getLong("in_doubt_action_count")).isEqualTo(2);
+    }
+
+    @Test
+    void repeatedRetryWithIfMatchSendsTheActionOnce() {
+        startChain(1, 0);
+        receiver = _ -> TIMEOUT;
+        addCharges("acme", 1, 1);
+        simulator.runFor(30_000);
+        String path = "/v1/external-actions/" + getOnlyAction().get("id");
+        String tag = hubs.get(path).headers().get("ETag");
+
+        for (int expectedStatus : new int[] {200, 412}) {
+            assertThat(hubs.send(hubs.getAnyNode(), "POST", path + "/retry", "", "If-Match", tag)
+                            .status())
+                    .isEqualTo(expectedStatus);
+            simulator.runFor(30_000);
+        }
+
+        assertThat(requests).hasSize(2);
+    }
+
+    @Test
     void lostReplyOfAReceiverWithoutDeduplicationIsInDoubtAndNeverResent() {
         startChain(1, 0);
         receiver = _ -> requests.size() < 3 ? new NotSent("refused") : TIMEOUT;

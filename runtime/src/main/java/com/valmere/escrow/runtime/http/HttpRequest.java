@@ -13,4 +13,7 @@ public interface HttpRequest {
     String getHeader(String name);
 
     byte[] getBody();
+
+    /** Returns whether the client has closed its connection, so that it no longer waits for the response. */
+    boolean isAbandoned();
 }

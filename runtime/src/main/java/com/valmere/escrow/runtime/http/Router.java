@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,14 +89,15 @@ public final class Router implements Routes {
         }
 
         /** Runs the handler. Call it on the node's event loop. The future never fails. */
-        public CompletableFuture<HttpResponse> invoke(Function<String, @Nullable String> headerLookup, byte[] body) {
-            return prepareCall(headerLookup, body).get();
+        public CompletableFuture<HttpResponse> invoke(
+                Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited) {
+            return prepareCall(headerLookup, body, isAwaited).get();
         }
 
         /** Splits {@link #invoke} in two. This part may run on any thread, and the result on the node's event loop. */
         public Supplier<CompletableFuture<HttpResponse>> prepareCall(
-                Function<String, @Nullable String> headerLookup, byte[] body) {
-            Request request = new Request(this, headerLookup, body);
+                Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited) {
+            Request request = new Request(this, headerLookup, body, isAwaited);
             try {
                 Handler handler = route.handler().prepareHandler(request);
                 return () -> runHandler(handler, request);
@@ -133,7 +135,8 @@ public final class Router implements Routes {
         }
     }
 
-    private record Request(Match match, Function<String, @Nullable String> headerLookup, byte[] body)
+    private record Request(
+            Match match, Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited)
             implements HttpRequest {
         @Override
         public String getPathParameter(String name) {
@@ -161,6 +164,11 @@ public final class Router implements Routes {
         @Override
         public byte[] getBody() {
             return body;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return !isAwaited.getAsBoolean();
         }
 
         private static String decode(String name, String value) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.ArchiveService;
 import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -67,8 +68,10 @@ final class ArchiveCluster implements LedgerClient {
 
     void startArchive(NodeId node) {
         SimulatedHost host = simulator.getHost(node);
-        ArchiveService archive =
-                ArchiveService.start(host.start(), this, new Ledger(node.group(), SHARD_COUNT, 0)::captureLedger);
+        ArchiveService archive = ArchiveService.start(
+                host.start(),
+                this,
+                new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {}))::captureLedger);
         archive.registerRoutes(host.getRoutes());
         archives.put(node, archive);
     }

@@ -193,7 +193,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void invokeHandler(Exchange exchange, Router.Match match) {
-        var call = match.prepareCall(exchange.head.headers()::get, exchange.takeBody());
+        var call = match.prepareCall(exchange.head.headers()::get, exchange.takeBody(), channel::isActive);
         Runnable invocation =
                 () -> call.get().thenAccept(response -> runOnOwnThread(() -> respond(exchange, response)));
         if (loop.isLoopThread()) {

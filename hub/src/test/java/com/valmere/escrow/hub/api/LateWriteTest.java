@@ -1,0 +1,105 @@
+package com.valmere.escrow.hub.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.hub.SimulatedHubs.Response;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.Simulator;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A PUT whose outcome the client never learned must not overwrite the client's next PUT. */
+class LateWriteTest {
+    private static final String ITEM = "/v1/items/milk";
+    private static final long DELAY_MS = 15_000;
+
+    private final SimulatedHubs hubs = new SimulatedHubs(2, 1);
+    private final Simulator simulator = hubs.simulator;
+    private final NodeId leader = hubs.awaitLeader(Skus.getShard("milk", SimulatedHubs.SHARD_COUNT));
+    /** A node of another shard, whose link to {@link #leader} carries no Raft traffic. */
+    private final NodeId remoteNode = NodeId.ofHub(leader.replica() % 3 + 1, leader.group() % 2 + 1);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            /v1/items/milk | blocked               | false | true
+            /v1/items/milk | oversell_limit        | 9     | 0
+            /v1/settings   | roaming_allowance_cap | 900   | 0
+            """)
+    void commandThatArrivesAfterItsTimeoutLosesToALaterPut(String path, String field, String stale, String expected) {
+        String laterBody = "{'%s':%s}".formatted(field, expected);
+        hubs.send("PUT", path, laterBody);
+        int[] responseCount = {0};
+        simulator.getNetwork().addFilter((sender, recipient, channel, _) -> {
+            responseCount[0] +=
+                    channel == Channel.LEDGER && sender.equals(leader) && recipient.equals(remoteNode) ? 1 : 0;
+            return true;
+        });
+        // The fencing token is answered at once, and the write that follows it is delayed.
+        simulator
+                .getNetwork()
+                .setConditions((sender, recipient) ->
+                        responseCount[0] > 0 && sender.equals(remoteNode) && recipient.equals(leader)
+                                ? LinkConditions.LOCAL.withRoundTripMs(2 * DELAY_MS)
+                                : SimulatedHubs.getLinkConditions(sender, recipient));
+
+        assertThat(hubs.send(remoteNode, "PUT", path, "{'%s':%s}".formatted(field, stale))
+                        .status())
+                .isEqualTo(503);
+        assertThat(hubs.send(leader, "PUT", path, laterBody).status()).isEqualTo(200);
+        simulator.runFor(2 * DELAY_MS);
+
+        Response current = hubs.send(leader, "GET", path, "");
+        assertThat(current.getText(field)).isEqualTo(expected);
+    }
+
+    @Test
+    void requestThatAPausedNodeReadsAfterTheClientGaveUpIsDropped() {
+        hubs.importProduct("milk", 10);
+        simulator.getHost(remoteNode).pause();
+        CompletableFuture<HttpResponse> unblock = hubs.sendAsync(remoteNode, "PUT", ITEM, "{'blocked':false}");
+        simulator.runFor(100);
+        unblock.cancel(false);
+
+        hubs.send(leader, "PUT", ITEM, "{'blocked':true}");
+        simulator.getHost(remoteNode).resume();
+        simulator.runFor(DELAY_MS);
+
+        assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
+    }
+
+    @Test
+    void concurrentPutsOfDifferentFieldsBothApply() {
+        CompletableFuture<HttpResponse> rename = hubs.sendAsync(remoteNode, "PUT", ITEM, "{'name':'Milk'}");
+        CompletableFuture<HttpResponse> block = hubs.sendAsync(leader, "PUT", ITEM, "{'blocked':true}");
+
+        assertThat(simulator.await(rename).status() + simulator.await(block).status())
+                .isEqualTo(200 + 201);
+        assertThat(hubs.get(ITEM).getText("name")).isEqualTo("Milk");
+        assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
+    }
+
+    @Test
+    void putWithAnOutdatedTagIsRefused() {
+        assertThat(hubs.send(leader, "PUT", ITEM, "{}", "If-Match", "\"0\"").status())
+                .isEqualTo(412);
+        String firstTag = hubs.send("PUT", ITEM, "{}").headers().get("ETag");
+
+        assertThat(hubs.send(leader, "PUT", ITEM, "{'blocked':true}", "If-Match", firstTag)
+                        .status())
+                .isEqualTo(200);
+        assertThat(hubs.send(leader, "PUT", ITEM, "{'blocked':false}", "If-Match", firstTag)
+                        .getText("code"))
+                .isEqualTo("version_mismatch");
+        assertThat(hubs.send(leader, "PUT", ITEM, "{'blocked':false}", "If-Match", "2")
+                        .getText("field"))
+                .isEqualTo("If-Match");
+        assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
+    }
+}

@@ -1,0 +1,119 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.ActionProgress;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.CommandResult.Status;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Records leave memory and snapshots, and are still listed and still deduplicate. */
+class RecordStorageTest {
+    private static final int RECORD_COUNT = 1_000;
+    private static final String LONG_TEXT = "x".repeat(200);
+    /** A record adds a bucket's offset to the snapshot until every bucket is in use, and the tails have a fixed size. */
+    private static final int MAX_SNAPSHOT_GROWTH_BYTES = RECORD_COUNT * 30;
+
+    private final ModelChain chain = new ModelChain(1);
+    private final long key = chain.importItem(0);
+
+    @Test
+    void oldAdjustmentsAreListedAndReplayedAfterARestore() throws IOException {
+        int initialSizeBytes = getSnapshotSize();
+        for (int i = 0; i < RECORD_COUNT; i++) {
+            chain.adjust(key, 1, LONG_TEXT + i);
+        }
+        chain.converge();
+        assertThat(getSnapshotSize() - initialSizeBytes).isLessThan(MAX_SNAPSHOT_GROWTH_BYTES);
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        assertThat(chain.adjust(key, 1, LONG_TEXT + 0))
+                .returns(Status.STATUS_CREATED, CommandResult::getStatus)
+                .returns(true, CommandResult::getIsReplayed);
+        assertThat(chain.adjust(key, 2, LONG_TEXT + 1).getStatus()).isEqualTo(Status.STATUS_IDEMPOTENCY_CONFLICT);
+
+        // The import is the first entry.
+        Page page = Page.newBuilder().setAfter(1).setLimit(2 * RECORD_COUNT).build();
+        assertThat(restored.query(LedgerQuery.newBuilder().setListFeed(page).build())
+                        .getFeedEntriesList())
+                .map(FeedEntry::getAdjustment)
+                .map(adjustment -> adjustment.getIdempotencyKey())
+                .isEqualTo(LongStream.range(0, RECORD_COUNT)
+                        .mapToObj(i -> LONG_TEXT + i)
+                        .toList());
+    }
+
+    @Test
+    void actionsThatEndInAnyOrderKeepTheirState() throws IOException {
+        int initialSizeBytes = getSnapshotSize();
+        addCharges();
+        List<Long> ids =
+                new ArrayList<>(LongStream.rangeClosed(1, RECORD_COUNT).boxed().toList());
+        Collections.shuffle(ids, new Random(1));
+        long pendingId = ids.removeLast();
+        long failedId = ids.removeLast();
+
+        updateAction(failedId, 0, State.STATE_FAILED);
+        ids.forEach(id -> updateAction(id, 0, State.STATE_DONE));
+
+        Ledger restored = chain.restoreCopy();
+        assertThat(listActionIds(restored, State.STATE_DONE))
+                .isEqualTo(ids.stream().sorted().toList());
+        assertThat(listActionIds(restored, State.STATE_PENDING)).containsExactly(pendingId);
+        assertThat(listActionIds(restored, State.STATE_FAILED)).containsExactly(failedId);
+        assertThat(updateAction(ids.getFirst(), 0, State.STATE_PENDING)).isEqualTo(Status.STATUS_CONFLICT);
+        assertThat(updateAction(RECORD_COUNT + 1, 0, State.STATE_DONE)).isEqualTo(Status.STATUS_NOT_FOUND);
+        updateAction(pendingId, 0, State.STATE_DONE);
+        updateAction(failedId, 1, State.STATE_DONE);
+        assertThat(listActionIds(chain.ledger, State.STATE_DONE)).hasSize(RECORD_COUNT);
+        assertThat(getSnapshotSize() - initialSizeBytes).isLessThan(MAX_SNAPSHOT_GROWTH_BYTES);
+    }
+
+    private void addCharges() {
+        var report = chain.getStore(1).createReport(Integer.MAX_VALUE).toBuilder();
+        for (int position = 1; position <= RECORD_COUNT; position++) {
+            report.addSupplierCharges(
+                    SupplierCharge.newBuilder().setPosition(position).setSupplier(LONG_TEXT));
+        }
+        chain.merge(
+                report.setEndPosition(report.getEndPosition() + RECORD_COUNT).build());
+    }
+
+    private Status updateAction(long id, int expectedRevision, State state) {
+        return chain.apply(LedgerCommand.newBuilder()
+                        .setUpdateAction(UpdateAction.newBuilder()
+                                .setId(id)
+                                .setExpectedRevision(expectedRevision)
+                                .setProgress(ActionProgress.newBuilder().setState(state))))
+                .getStatus();
+    }
+
+    private static List<Long> listActionIds(Ledger ledger, State state) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListActions(ModelChain.FIRST_PAGE)
+                .setActionState(state)
+                .build();
+        return ledger.query(query).getActionsList().stream()
+                .map(ExternalAction::getId)
+                .toList();
+    }
+
+    private int getSnapshotSize() throws IOException {
+        return ModelChain.serialize(chain.ledger.captureSnapshot()).length;
+    }
+}
