@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 public final class LocalDisk implements Disk {
     /** The JDK copies a heap buffer through a native one of the same size, which each thread then keeps. */
     private static final int MAX_TRANSFER_SIZE_BYTES = 256 << 10;
+
+    private static final FileTime PROBE_TIME = FileTime.fromMillis(0);
 
     private final Path directory;
     private final Runnable beforeSync;
@@ -101,13 +104,25 @@ public final class LocalDisk implements Disk {
     @Override
     public String getFileIdentity(String name) throws IOException {
         Path file = directory.resolve(name);
-        return Files.getAttribute(file, "unix:ino") + "@"
-                + Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        boolean hasBirthTime = !attributes.creationTime().equals(attributes.lastModifiedTime()) || recordsBirthTimes();
+        return Files.getAttribute(file, "unix:ino") + (hasBirthTime ? "@" + attributes.creationTime() : "");
     }
 
     @Override
     public String getChangeStamp(String name) throws IOException {
         return getFileIdentity(name) + "@" + Files.getAttribute(directory.resolve(name), "unix:ctime");
+    }
+
+    /** Where the file system records no birth time, the JDK returns the modification time in its place. */
+    private boolean recordsBirthTimes() throws IOException {
+        Path probe = Files.createTempFile(directory, "probe", ".tmp");
+        try {
+            Files.setLastModifiedTime(probe, PROBE_TIME);
+            return !PROBE_TIME.equals(Files.getAttribute(probe, "creationTime"));
+        } finally {
+            Files.delete(probe);
+        }
     }
 
     private final class LocalFile implements DiskFile {

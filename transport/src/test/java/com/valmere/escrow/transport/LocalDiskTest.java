@@ -1,5 +1,8 @@
 package com.valmere.escrow.transport;
 
+import java.time.Instant;
+import java.nio.file.attribute.FileTime;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,5 +63,27 @@ class LocalDiskTest {
         Files.copy(file, root.resolve("backup"), StandardCopyOption.COPY_ATTRIBUTES);
         disk.move("backup", disk, "marker");
         assertThat(disk.getFileIdentity("marker")).isNotEqualTo(identity);
+    }
+
+    /** Like NFS and older formats of ext4 and XFS, ramfs records no birth time. */
+    @Test
+    void keepsAFileIdentityThroughWritesWithoutABirthTime() throws Exception {
+        assumeTrue(runCommand("mount -t ramfs ramfs " + root), "mounting ramfs needs root");
+        try {
+            Disk disk = LocalDisk.open(root);
+            Path file = Files.writeString(root.resolve("log"), "first");
+            String identity = disk.getFileIdentity("log");
+
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(60)));
+
+            assertThat(disk.getFileIdentity("log")).isEqualTo(identity);
+            assertThat(disk.listFiles()).containsExactly("log");
+        } finally {
+            runCommand("umount " + root);
+        }
+    }
+
+    private static boolean runCommand(String command) throws IOException, InterruptedException {
+        return new ProcessBuilder("sh", "-c", command).start().waitFor() == 0;
     }
 }
