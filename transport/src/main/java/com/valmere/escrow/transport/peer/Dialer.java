@@ -25,13 +25,13 @@ final class Dialer {
 
     private final NettyEventLoop loop;
     private final Address address;
+    private final HostResolver resolver;
     private final Consumer<SocketChannel> initializer;
     private final Runnable refusalListener;
     private final Runnable retryListener;
     private final List<Channel> attempts = new ArrayList<>();
     private EventLoop.@Nullable Timer backoffTimer;
     private long backoffMs = MIN_BACKOFF_MS;
-    private boolean isResolving;
 
     /** {@code retryListener} runs when another attempt is allowed, and calls {@link #dial} if it still needs one. */
     Dialer(
@@ -42,6 +42,7 @@ final class Dialer {
             Runnable retryListener) {
         this.loop = loop;
         this.address = address;
+        this.resolver = new HostResolver(loop, address::resolve);
         this.initializer = initializer;
         this.refusalListener = refusalListener;
         this.retryListener = retryListener;
@@ -49,15 +50,14 @@ final class Dialer {
 
     /** Starts an attempt, unless the last one is too recent. */
     void dial() {
-        if (backoffTimer != null || isResolving) {
+        if (backoffTimer != null) {
             return;
         }
         setBackoffTimer(MAX_BACKOFF_MS);
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             connect(address.resolve());
         } else {
-            isResolving = true;
-            loop.runInBackground(address::resolve).thenAccept(this::connect);
+            resolver.resolveAddress(this::connect);
         }
     }
 
@@ -85,10 +85,6 @@ final class Dialer {
     }
 
     private void connect(InetSocketAddress socketAddress) {
-        isResolving = false;
-        if (socketAddress.isUnresolved()) {
-            return;
-        }
         Channel channel = loop.connect(socketAddress, initializer).channel();
         attempts.add(channel);
         channel.closeFuture().addListener(_ -> handleClose(channel));
