@@ -10,6 +10,7 @@ import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
  * @param plantedSkus items outside the traffic, of each of which the first sale takes {@code plantedQuantity}
  */
 public record BacklogPlan(Traffic traffic, long operationCount, List<String> plantedSkus, long plantedQuantity) {
+    /** The store's time over which the operations are spread. */
+    public static final Duration CUT_DURATION = Duration.ofHours(6);
+
     /** Writes the backlog into the data directory of the stopped node of {@code configFile}. Thread-safe. */
     public Backlog writeTo(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);

@@ -17,7 +17,6 @@ import com.valmere.escrow.store.wire.Shortage;
 import com.valmere.escrow.traffic.OperationSource;
 import com.valmere.escrow.traffic.Product;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +30,7 @@ import java.util.stream.IntStream;
  * only on the traffic's seed and on the replica's state. Used once.
  */
 final class BacklogWriter {
-    private static final long CUT_DURATION_MS = Duration.ofHours(6).toMillis();
+    private static final long CUT_DURATION_MS = BacklogPlan.CUT_DURATION.toMillis();
     private static final int TILL_COUNT = 32;
     private static final int SAMPLE_SIZE = 2_000;
 

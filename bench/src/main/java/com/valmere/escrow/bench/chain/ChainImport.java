@@ -1,8 +1,11 @@
 package com.valmere.escrow.bench.chain;
 
+import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;
 import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class ChainImport {
     private static final int BATCH_ROW_COUNT = 20_000;
     private static final int CONCURRENT_BATCH_COUNT = 8;
+    private static final int DEMAND_STREAM = 1_000;
 
     private record ProductRow(String sku, String name, String unit, long stock) {}
 
     private record AccountRow(
             String account, long points, @Nullable Integer homeStore) {}
+
+    private record DemandRow(int store, String sku, double unitsPerDay) {}
 
     private ChainImport() {}
 
@@ -43,7 +49,27 @@ public final class ChainImport {
         hub.waitForPropagation();
     }
 
-    public static void importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
+    /** Imports the demand of a day of {@code salesPerDay} at {@code store}, estimated from {@code sampleSize} baskets. */
+    public static void importDemand(HubApi hub, Traffic traffic, int store, long salesPerDay, long sampleSize) {
+        BasketModel.Source source = traffic.baskets().createSource(store, traffic.createRandom(store, DEMAND_STREAM));
+        Long2LongOpenHashMap units = new Long2LongOpenHashMap();
+        for (long sale = 0; sale < sampleSize; sale++) {
+            source.createBasket(Duration.ofDays(1).toMillis() * sale / sampleSize)
+                    .forEach(line -> units.addTo(line.itemKey(), line.quantity()));
+        }
+        long[] products = units.keySet().toLongArray();
+        double scale = (double) salesPerDay / (double) sampleSize;
+        importRows(
+                hub,
+                "demand",
+                products.length,
+                row -> new DemandRow(
+                        store,
+                        traffic.getProducts().get((int) products[row]).sku(),
+                        scale * (double) units.get(products[row])));
+    }
+
+    private static void importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
         hub.runAll(Math.ceilDiv(rowCount, BATCH_ROW_COUNT), CONCURRENT_BATCH_COUNT, batch -> {
             int firstRow = batch * BATCH_ROW_COUNT;
             List<Object> rows = IntStream.range(firstRow, Math.min(rowCount, firstRow + BATCH_ROW_COUNT))

@@ -6,6 +6,7 @@ import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Pacing;
+import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.OperationMix;
@@ -31,9 +32,6 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
     private static final Duration LEARNED_DURATION = Duration.ofDays(1);
     private static final Duration MAX_SELLING_TIME = Duration.ofHours(1);
     private static final int TILL_COUNT = 32;
-    private static final int LEARNING_STREAM = 1_000;
-
-    private record DemandRow(int store, String sku, long unitsPerDay) {}
 
     public Figures run(Chain chain, Consumer<String> progress) throws IOException {
         Traffic traffic = settings.createTraffic(OperationMix.SALES_ONLY);
@@ -45,7 +43,10 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
                 progress);
         progress.accept("Importing a day of demand.");
         HubApi hub = new HubApi(chain, 1);
-        CheckedRun.listStores(chain).forEach(store -> importDemand(hub, traffic, store));
+        for (int store : CheckedRun.listStores(chain)) {
+            long saleCount = countSales(traffic, store, LEARNED_DURATION);
+            ChainImport.importDemand(hub, traffic, store, saleCount, saleCount);
+        }
         chain.sleep(allocationTime);
         hub.waitForPropagation();
 
@@ -66,23 +67,6 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
         figures.putCount("false_points_refusals", result.measurements().getCount(Counter.FALSE_BALANCE_REFUSALS));
         figures.putCount("merge_ms", run.checkHubs(figures).toMillis());
         return figures;
-    }
-
-    private static void importDemand(HubApi hub, Traffic traffic, int store) {
-        BasketModel.Source source = traffic.baskets().createSource(store, traffic.createRandom(store, LEARNING_STREAM));
-        Long2LongOpenHashMap units = new Long2LongOpenHashMap();
-        long saleCount = countSales(traffic, store, LEARNED_DURATION);
-        for (long sale = 0; sale < saleCount; sale++) {
-            source.createBasket(LEARNED_DURATION.toMillis() * sale / saleCount)
-                    .forEach(line -> units.addTo(line.itemKey(), line.quantity()));
-        }
-        long[] products = units.keySet().toLongArray();
-        ChainImport.importRows(
-                hub,
-                "demand",
-                products.length,
-                row -> new DemandRow(
-                        store, traffic.getProducts().get((int) products[row]).sku(), units.get(products[row])));
     }
 
     private static long countSales(Traffic traffic, int store, Duration duration) {

@@ -2,6 +2,8 @@ package com.valmere.escrow.bench.storm;
 
 import com.valmere.escrow.bench.backlog.Backlog;
 import com.valmere.escrow.bench.backlog.BacklogPlan;
+import com.valmere.escrow.bench.chain.ChainImport;
+import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.check.Acknowledgements;
 import com.valmere.escrow.bench.check.Errors;
@@ -41,6 +43,11 @@ public final class StormSteps {
 
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
+    private static final int CONCURRENT_IMPORT_COUNT = 16;
+
+    /** A slow seller is in about 10 of these baskets. */
+    private static final int DEMAND_SAMPLE_SIZE = 200_000;
+
     private final DistributedRun run;
     private final ProcessChain chain;
     private final List<Integer> cutStores;
@@ -55,6 +62,22 @@ public final class StormSteps {
         this.chain = chain;
         this.cutStores = cutStores;
         this.overruns = new PlantedOverruns(chain, cutStores, run.settings().seed());
+    }
+
+    /**
+     * Tells the hubs a day of each cut-off store's demand, at the rate of its backlog, as they would have learned it.
+     * With the even split of a new chain, the stores end the cut with empty slices of their slow sellers.
+     */
+    public void importDemand(long backlogSize) {
+        run.progress().accept("Importing a day of demand of " + cutStores.size() + " stores.");
+        HubApi hub = new HubApi(chain, 1);
+        long salesPerDay = backlogSize * Duration.ofDays(1).dividedBy(BacklogPlan.CUT_DURATION);
+        ParallelTasks.runAll(
+                cutStores,
+                CONCURRENT_IMPORT_COUNT,
+                store -> ChainImport.importDemand(
+                        hub, run.traffic(), store, salesPerDay, Math.min(salesPerDay, DEMAND_SAMPLE_SIZE)));
+        hub.waitForPropagation();
     }
 
     public Errors prepareChain() throws IOException {

@@ -22,7 +22,7 @@ final class PeakSteps {
             footer = "  escrow bench peak prepare --dir chain --results run1")
     static final class Prepare extends StepCommand {
         @Mixin
-        private StepCommand.ImportOption importOption;
+        private ImportOption importOption;
 
         @Override
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {

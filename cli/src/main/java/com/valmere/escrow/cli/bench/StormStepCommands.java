@@ -54,16 +54,28 @@ final class StormStepCommands {
     @Command(
             name = "prepare",
             description =
-                    "On one machine, before the cut: imports, stocks the items of the overruns, and saves what the hubs hold. Each storm needs a new --seed.",
+                    "On one machine, before the cut: imports the catalog, the accounts and the demand, stocks the items of the overruns, and saves what the hubs hold. Each storm needs a new --seed.",
             footer = "  escrow bench storm prepare" + COMMON_OPTIONS)
     static final class Prepare extends StormStep {
         @Mixin
-        private StepCommand.ImportOption importOption;
+        private ImportOption importOption;
+
+        @Option(
+                names = "--skip-demand",
+                description =
+                        "Do not import the cut-off stores' demand, because an earlier storm has, or to see what happens without it.")
+        private boolean skipsDemand;
+
+        @Mixin
+        private StormCommand.BacklogOption backlog;
 
         @Override
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
             StormSteps steps = createSteps(chain, run);
             Figures figures = importOption.importTraffic(run);
+            if (!skipsDemand) {
+                steps.importDemand(backlog.operationCount);
+            }
             figures.getErrors().addAll(steps.prepareChain());
             return figures;
         }
