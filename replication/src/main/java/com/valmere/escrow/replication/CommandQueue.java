@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The leader's unanswered commands. One batch is replicated at a time, while the next one collects; that is the group
+ * The leader's unanswered commands. They collect until the leader is ready for another entry; that is the group
  * commit. Confined to the event loop.
  */
 final class CommandQueue<R> {

@@ -186,7 +186,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     private void proposeBatch() throws IOException {
-        if (!isLeader || consensus == null || !consensus.isElected() || log.getCommitIndex() < log.getLastIndex()) {
+        if (!isLeader || consensus == null || !consensus.isElected() || !consensus.isReadyForEntry()) {
             return;
         }
         if (consensus.isDiskSlow()) {

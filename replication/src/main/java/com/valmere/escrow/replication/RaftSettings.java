@@ -6,6 +6,7 @@ package com.valmere.escrow.replication;
  * @param heartbeatIntervalMs the longest time for which a leader sends a follower nothing
  * @param leaderTimeoutMs how long a follower on an unloaded machine waits for its leader before it campaigns
  * @param isCommitBroadcast whether a commit gets a message of its own, or waits for the next append or heartbeat
+ * @param maxInFlightEntryCount the limit of uncommitted entries, and of the unanswered appends to a follower
  * @param maxBatchBytes the limit of an entry and of an append message, unless a single command is larger
  * @param maxPendingBytes the limit of the commands that wait for an entry
  * @param segmentSizeBytes the preallocated size of a log file
@@ -16,6 +17,7 @@ public record RaftSettings(
         long heartbeatIntervalMs,
         long leaderTimeoutMs,
         boolean isCommitBroadcast,
+        int maxInFlightEntryCount,
         int maxBatchBytes,
         long maxPendingBytes,
         int segmentSizeBytes,
@@ -25,11 +27,11 @@ public record RaftSettings(
 
     /** For three nodes on one local network, and thousands of such groups. */
     public static final RaftSettings STORE =
-            new RaftSettings(75, 200, false, 256 << 10, 4 << 20, 4 << 20, 32 << 20, 20_000);
+            new RaftSettings(75, 200, false, 4, 256 << 10, 4 << 20, 4 << 20, 32 << 20, 20_000);
 
     /** For three nodes with wide-area round trips, whose commands may take hundreds of milliseconds. */
     public static final RaftSettings SHARD =
-            new RaftSettings(200, 1_000, true, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
+            new RaftSettings(200, 1_000, true, 1, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
 
     /** Returns these settings with a snapshot every {@code entryCount} entries, and log files small enough to match. */
     public RaftSettings withSnapshotInterval(int entryCount) {
@@ -37,6 +39,7 @@ public record RaftSettings(
                 heartbeatIntervalMs,
                 leaderTimeoutMs,
                 isCommitBroadcast,
+                maxInFlightEntryCount,
                 maxBatchBytes,
                 maxPendingBytes,
                 Math.clamp(entryCount * 64L, 1 << 10, segmentSizeBytes),

@@ -8,6 +8,7 @@ import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.OverloadedException;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.NodeHaltedException;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
@@ -52,6 +53,39 @@ class CommitTest {
         assertThat(group.getCommandCount()).isEqualTo(110);
         assertThat(messageSizes).hasSize(4);
         assertThat(group.members).map(member -> member.getDisk().getSyncCount()).isEqualTo(syncCounts);
+    }
+
+    @Test
+    void commitsInOneRoundTripWhileEarlierEntriesAreInFlight() {
+        group.simulator.getNetwork().setConditions(LinkConditions.LOCAL.withRoundTripMs(20));
+        List<Long> latenciesMs = new ArrayList<>();
+
+        for (int i = 0; i < 50; i++) {
+            long startTimeMs = group.simulator.getTimeMs();
+            group.submitCommand(leader, TestGroup.COMMAND_SIZE_BYTES)
+                    .thenRun(() -> latenciesMs.add(group.simulator.getTimeMs() - startTimeMs));
+            group.simulator.runFor(6);
+        }
+        group.simulator.runFor(100);
+
+        assertThat(latenciesMs).hasSize(50).allMatch(latencyMs -> latencyMs <= 21);
+    }
+
+    @Test
+    void boundsTheEntriesInFlightAndResendsThemAfterALoss() {
+        group.simulator.runFor(100);
+        long syncCount = leader.getDisk().getSyncCount();
+        group.simulator.getNetwork().isolate(leader.getId()::equals);
+
+        for (int i = 0; i < 20; i++) {
+            group.submitCommand(leader, 8);
+            group.simulator.runFor(1);
+        }
+        assertThat(leader.getDisk().getSyncCount() - syncCount).isEqualTo(RaftSettings.STORE.maxInFlightEntryCount());
+
+        group.simulator.getNetwork().healAll();
+        group.simulator.runFor(RaftSettings.STORE.heartbeatIntervalMs() + 5);
+        assertThat(group.getCommandCount()).isEqualTo(20);
     }
 
     @Test

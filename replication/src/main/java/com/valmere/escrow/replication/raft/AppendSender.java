@@ -11,33 +11,38 @@ import com.valmere.escrow.runtime.NodeId;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
-import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.InstallSnapshotRequest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds the followers. MicroRaft decides when one needs an append; this class fills the request from the {@link RaftLog}
- * up to a byte limit, sends heartbeats, and rewinds a follower in one step. Confined to the event loop.
+ * Sends a leader's appends and heartbeats. It replaces MicroRaft's sender, which has one append in flight, limits
+ * entries but not bytes, and rewinds a follower one entry at a time. MicroRaft still handles the responses, and so
+ * decides what is committed. Confined to the event loop.
  */
 final class AppendSender {
     private static final Logger LOGGER = LoggerFactory.getLogger(AppendSender.class);
     private static final int MAX_ENTRY_COUNT = 512;
 
-    /** What the leader knows of a follower beyond MicroRaft's indexes. */
+    /** What the leader knows of a follower in its term, beyond MicroRaft's indexes. */
     private static final class Follower {
-        final Member member;
+        final NodeId id;
+        final FollowerState state;
+        final AppendWindow window;
         long nextHeartbeatTimeMs = Long.MIN_VALUE;
-        long flowSequence;
+        long sentCommitIndex;
+        long sentQuerySequence;
         RaftEnvelope lastResponse = RaftEnvelope.getDefaultInstance();
         long lastResponseTimeMs = Long.MIN_VALUE;
 
-        Follower(NodeId id) {
-            member = new Member(id);
+        Follower(NodeId id, FollowerState state, int maxAppendCount) {
+            this.id = id;
+            this.state = state;
+            this.window = new AppendWindow(maxAppendCount, state.nextIndex() - 1);
         }
     }
 
@@ -47,7 +52,8 @@ final class AppendSender {
     private final RaftNodeImpl node;
     private final LoopExecutor executor;
     private final BiConsumer<NodeId, RaftEnvelope.Builder> output;
-    private final List<Follower> followers;
+    private List<Follower> followers = List.of();
+    private @Nullable LeaderState leaderState;
     private EventLoop.@Nullable Timer heartbeatTimer;
     private long lastUnreadableIndex;
 
@@ -64,24 +70,25 @@ final class AppendSender {
         this.node = node;
         this.executor = executor;
         this.output = output;
-        this.followers = node.state().remoteMembers().stream()
-                .map(member -> new Follower(Member.toNodeId(member)))
-                .toList();
     }
 
-    void sendAppend(NodeId recipient, AppendEntriesRequest request) throws IOException {
-        Follower follower = getFollower(recipient);
-        boolean awaitsResponse = request.getFlowControlSequenceNumber() != 0;
-        if (awaitsResponse || settings.isCommitBroadcast() || isHeartbeatDue(follower)) {
-            send(follower, request.getLogEntries().size(), request.getFlowControlSequenceNumber());
+    /** Sends each follower what it lacks, as far as its window allows. Call it after every change of Raft's state. */
+    void sendDueAppends() throws IOException {
+        LeaderState currentState = node.state().leaderState();
+        if (!Objects.equals(currentState, leaderState)) {
+            leaderState = currentState;
+            followers = currentState == null ? List.of() : createFollowers(currentState);
         }
-    }
-
-    /** Sends entries that MicroRaft has dropped from its heap, but that the disk still holds. */
-    void sendOldEntries(NodeId recipient, InstallSnapshotRequest request) throws IOException {
-        Follower follower = getFollower(recipient);
-        long entryCount = request.getSnapshotIndex() - getState(follower).nextIndex() + 1;
-        send(follower, (int) Math.min(entryCount, MAX_ENTRY_COUNT), request.getFlowControlSequenceNumber());
+        for (Follower follower : followers) {
+            if (!follower.window.isOpen()) {
+                continue;
+            }
+            if (lacksEntries(follower) || follower.sentQuerySequence < getQuerySequence()) {
+                sendAppend(follower);
+            } else if (settings.isCommitBroadcast() && follower.sentCommitIndex < log.getCommitIndex()) {
+                sendHeartbeat(follower);
+            }
+        }
     }
 
     /** Runs after MicroRaft has handled a response of the current term. */
@@ -89,26 +96,24 @@ final class AppendSender {
         Follower follower = getFollower(sender);
         follower.lastResponse = response;
         follower.lastResponseTimeMs = loop.getMonotonicTimeMs();
-        FollowerState state = getState(follower);
-        if (response.hasAppendRejected()) {
+        if (response.hasAppendAccepted()) {
+            follower.window.handleAcceptance(response.getAppendAccepted());
+        } else if (follower.window.handleRejection(response.getAppendRejected())) {
             // A follower that has lost its disk matches less than it has acknowledged.
             long matchIndex = response.getAppendRejected().getMatchIndex();
-            state.matchIndex(Math.min(state.matchIndex(), matchIndex));
-            state.nextIndex(Math.min(state.nextIndex(), matchIndex + 1));
-        }
-        if (state.nextIndex() <= log.getLastIndex() && state.nextIndex() > getFirstPreviousIndex()) {
-            node.sendAppendEntriesRequest(follower.member);
+            follower.state.matchIndex(Math.min(follower.state.matchIndex(), matchIndex));
+            follower.state.nextIndex(Math.min(follower.state.nextIndex(), matchIndex + 1));
         }
     }
 
     void handleDisconnect(NodeId peer) {
         followers.stream()
-                .filter(follower -> follower.member.nodeId().equals(peer))
+                .filter(follower -> follower.id.equals(peer))
                 .forEach(follower -> follower.lastResponseTimeMs = Long.MIN_VALUE);
     }
 
     /** Tells {@code recipient} the commit index now. */
-    void sendCommitIndex(NodeId recipient) throws IOException {
+    void sendCommitIndex(NodeId recipient) {
         sendHeartbeat(getFollower(recipient));
     }
 
@@ -116,7 +121,7 @@ final class AppendSender {
     long getRetainedIndex() {
         return followers.stream()
                 .filter(this::isResponsive)
-                .mapToLong(follower -> getState(follower).nextIndex() - 1)
+                .mapToLong(follower -> follower.state.nextIndex() - 1)
                 .filter(index -> index >= getFirstPreviousIndex())
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -135,7 +140,7 @@ final class AppendSender {
             Candidacy.Builder candidacy = Candidacy.newBuilder()
                     .setLastIndex(log.getLastIndex())
                     .setLastTerm(log.getEntryTerm(log.getLastIndex()));
-            output.accept(successor.member.nodeId(), createEnvelope().setElectionTrigger(candidacy));
+            output.accept(successor.id, createEnvelope().setElectionTrigger(candidacy));
         }
         return successor != null;
     }
@@ -144,7 +149,7 @@ final class AppendSender {
         Follower successor = null;
         for (Follower follower : followers) {
             if (mayLead(follower)
-                    && getState(follower).matchIndex() == log.getLastIndex()
+                    && follower.state.matchIndex() == log.getLastIndex()
                     && (successor == null || follower.lastResponseTimeMs > successor.lastResponseTimeMs)) {
                 successor = follower;
             }
@@ -152,29 +157,56 @@ final class AppendSender {
         return successor;
     }
 
-    private void send(Follower follower, int entryCount, long flowSequence) throws IOException {
-        long previousIndex = getState(follower).nextIndex() - 1;
-        Append.Builder append = Append.newBuilder()
-                .setCommitIndex(node.state().commitIndex())
-                .setQuerySequence(node.state().leaderState().querySequenceNumber(true))
-                .setFlowSequence(flowSequence);
-        if (previousIndex >= getFirstPreviousIndex()) {
-            addEntries(append, previousIndex, entryCount);
+    private List<Follower> createFollowers(LeaderState state) {
+        return node.state().remoteMembers().stream()
+                .map(member -> new Follower(
+                        Member.toNodeId(member), state.getFollowerState(member), settings.maxInFlightEntryCount()))
+                .toList();
+    }
+
+    /** A follower that needs a snapshot first learns that from a heartbeat. */
+    private boolean lacksEntries(Follower follower) {
+        long sentIndex = follower.window.getSentIndex();
+        return sentIndex < log.getLastIndex() && sentIndex >= getFirstPreviousIndex();
+    }
+
+    private void sendAppend(Follower follower) throws IOException {
+        long previousIndex = follower.window.getSentIndex();
+        Append.Builder append = Append.newBuilder();
+        if (lacksEntries(follower)) {
+            addEntries(append, previousIndex);
         }
         if (previousIndex < getFirstPreviousIndex()) {
-            previousIndex = getFirstPreviousIndex();
-            append.clearEntries().setIsLogStart(true);
+            append.clearEntries();
         }
-        append.setPreviousIndex(previousIndex).setPreviousTerm(log.getEntryTerm(previousIndex));
-        follower.flowSequence = flowSequence == 0 ? follower.flowSequence : flowSequence;
+        sendRequest(
+                follower, previousIndex, append.setFlowSequence(follower.window.trackAppend(append.getEntriesCount())));
+    }
+
+    private void sendHeartbeat(Follower follower) {
+        sendRequest(
+                follower,
+                follower.window.getSentIndex(),
+                Append.newBuilder().setFlowSequence(follower.window.trackHeartbeat()));
+    }
+
+    private void sendRequest(Follower follower, long previousIndex, Append.Builder append) {
+        follower.sentCommitIndex = log.getCommitIndex();
+        follower.sentQuerySequence = getQuerySequence();
         follower.nextHeartbeatTimeMs = loop.getMonotonicTimeMs() + settings.heartbeatIntervalMs();
-        output.accept(follower.member.nodeId(), createEnvelope().setAppend(append));
+        append.setPreviousIndex(Math.max(previousIndex, getFirstPreviousIndex()))
+                .setPreviousTerm(log.getEntryTerm(append.getPreviousIndex()))
+                .setIsLogStart(previousIndex < getFirstPreviousIndex())
+                .setCommitIndex(follower.sentCommitIndex)
+                .setQuerySequence(follower.sentQuerySequence);
+        output.accept(follower.id, createEnvelope().setAppend(append));
         scheduleHeartbeats();
     }
 
-    private void addEntries(Append.Builder append, long previousIndex, int entryCount) throws IOException {
+    private void addEntries(Append.Builder append, long previousIndex) throws IOException {
+        long lastIndex = Math.min(log.getLastIndex(), previousIndex + MAX_ENTRY_COUNT);
         long sizeBytes = 0;
-        for (long index = previousIndex + 1; index <= previousIndex + entryCount; index++) {
+        for (long index = previousIndex + 1; index <= lastIndex; index++) {
             sizeBytes += log.getEntrySizeBytes(index);
             if (sizeBytes > settings.maxBatchBytes() && append.getEntriesCount() > 0) {
                 return;
@@ -203,8 +235,8 @@ final class AppendSender {
         heartbeatTimer = executor.scheduleTask(Math.max(dueTimeMs, nowMs + 1) - nowMs, this::sendDueHeartbeats);
     }
 
-    private void sendDueHeartbeats() throws IOException {
-        if (node.state().leaderState() != null) {
+    private void sendDueHeartbeats() {
+        if (leaderState != null) {
             for (Follower follower : followers) {
                 if (isHeartbeatDue(follower)) {
                     sendHeartbeat(follower);
@@ -212,11 +244,6 @@ final class AppendSender {
             }
             scheduleHeartbeats();
         }
-    }
-
-    /** Repeats the sequence number of an unanswered append: if that was lost, the response ends the wait for it. */
-    private void sendHeartbeat(Follower follower) throws IOException {
-        send(follower, 0, getState(follower).isRequestBackoffSet() ? follower.flowSequence : 0);
     }
 
     /** Allows a heartbeat a little early, so that both followers' heartbeats share a wake-up. */
@@ -240,12 +267,11 @@ final class AppendSender {
         return RaftEnvelope.newBuilder().setTerm(node.state().term());
     }
 
-    private FollowerState getState(Follower follower) {
-        LeaderState leaderState = node.state().leaderState();
-        return leaderState.getFollowerState(follower.member);
+    private long getQuerySequence() {
+        return node.state().leaderState().querySequenceNumber(true);
     }
 
     private Follower getFollower(NodeId id) {
-        return followers.getFirst().member.nodeId().equals(id) ? followers.getFirst() : followers.getLast();
+        return followers.getFirst().id.equals(id) ? followers.getFirst() : followers.getLast();
     }
 }

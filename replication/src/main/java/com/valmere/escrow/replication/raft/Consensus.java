@@ -41,7 +41,6 @@ public final class Consensus {
     /** How many entries MicroRaft indexes on the heap, and how many read barriers it queues. */
     private static final int HEAP_ENTRY_COUNT = 4_096;
 
-    private static final int MAX_APPEND_ENTRY_COUNT = 512;
     private static final int REPORT_INTERVAL_SECONDS = 24 * 60 * 60;
     /** A leader whose every recent fsync took this long, and several times a follower's, steps aside. */
     private static final long SLOW_SYNC_TIME_MS = 8;
@@ -92,7 +91,6 @@ public final class Consensus {
                         .setLeaderHeartbeatTimeoutSecs(quorumTimeoutSeconds)
                         .setCommitCountToTakeSnapshot(HEAP_ENTRY_COUNT)
                         .setMaxPendingLogEntryCount(HEAP_ENTRY_COUNT)
-                        .setAppendEntriesRequestBatchSize(MAX_APPEND_ENTRY_COUNT)
                         .setTransferSnapshotsFromFollowersEnabled(false)
                         .setRaftNodeReportPublishPeriodSecs(REPORT_INTERVAL_SECONDS)
                         .build())
@@ -136,6 +134,15 @@ public final class Consensus {
                 && log.getEntryTerm(commitIndex) == log.getTerm();
     }
 
+    /**
+     * Returns whether this leader may append another entry. An entry need not wait for the round trip of the previous
+     * one, but it does wait for its fsync, so that entries come no faster than a disk takes them.
+     */
+    public boolean isReadyForEntry() {
+        long inFlightCount = log.getLastIndex() - log.getCommitIndex();
+        return inFlightCount == 0 || (inFlightCount < settings.maxInFlightEntryCount() && leaderFlusher.isFlushed());
+    }
+
     /** Appends {@code entry} to the leader's log, and sends it. */
     public void appendEntry(Entry entry) throws IOException {
         node.replicate(new LogAdapter.Operation(entry)).exceptionally(failure -> {
@@ -144,21 +151,24 @@ public final class Consensus {
             }
             return null;
         });
+        appendSender.sendDueAppends();
         leaderFlusher.flushNewEntries();
     }
 
     /** Returns the current commit index, once a quorum has confirmed that this node still leads. */
     public CompletableFuture<Long> confirmCommitIndex() {
         long commitIndex = log.getCommitIndex();
-        return node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                .handleAsync(
-                        (_, failure) -> {
-                            if (failure != null) {
-                                throw new UnavailableException(context.id() + " cannot confirm that it leads");
-                            }
-                            return commitIndex;
-                        },
-                        context.loop());
+        CompletableFuture<?> query =
+                node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        IoTask.runOrHalt(context.loop(), appendSender::sendDueAppends);
+        return query.handleAsync(
+                (_, failure) -> {
+                    if (failure != null) {
+                        throw new UnavailableException(context.id() + " cannot confirm that it leads");
+                    }
+                    return commitIndex;
+                },
+                context.loop());
     }
 
     /** Tells {@code follower} the commit index now, instead of with the next append. */
@@ -254,6 +264,7 @@ public final class Consensus {
         if (node.state().leader() != null) {
             executor.resetElectionBackoff();
         }
+        appendSender.sendDueAppends();
         leaderFlusher.flushNewEntries();
         log.runMaintenance(context.loop(), settings.segmentSizeBytes());
         owner.handleProgress();
@@ -261,8 +272,8 @@ public final class Consensus {
 
     private void sendMessage(NodeId recipient, RaftMessage message) throws IOException {
         switch (message) {
-            case AppendEntriesRequest request -> appendSender.sendAppend(recipient, request);
-            case InstallSnapshotRequest request -> appendSender.sendOldEntries(recipient, request);
+            // MicroRaft sends a follower one request, and no other until that is answered, which never happens.
+            case AppendEntriesRequest _, InstallSnapshotRequest _ -> {}
             case AppendEntriesSuccessResponse response when isRedundant(response) -> {}
             default -> {
                 logAdapter.flush();
@@ -274,7 +285,7 @@ public final class Consensus {
     /** A leader needs an answer to its heartbeats only often enough to know that it has a quorum. */
     private boolean isRedundant(AppendEntriesSuccessResponse response) {
         long nowMs = context.loop().getMonotonicTimeMs();
-        if (response.getFlowControlSequenceNumber() == 0 && nowMs < nextResponseTimeMs) {
+        if (response.getFlowControlSequenceNumber() == AppendWindow.NO_SEQUENCE && nowMs < nextResponseTimeMs) {
             return true;
         }
         nextResponseTimeMs = nowMs + 2 * settings.leaderTimeoutMs();

@@ -9,8 +9,9 @@ import java.io.IOException;
 /**
  * Syncs a leader's entries while its followers do. The leader counts toward a quorum only up to what it has synced.
  *
- * <p>A small entry on a fast disk is synced on the event loop, which saves two wake-ups. Anything else is synced in the
- * background: the loop reads the next requests meanwhile, and the entry commits with whichever two disks are fastest.
+ * <p>A small entry on a fast disk is synced on the event loop, which saves two wake-ups, unless the acknowledgement of an
+ * earlier entry would wait for that. Anything else is synced in the background: the loop reads the next requests
+ * meanwhile, and the entry commits with whichever two disks are fastest.
  */
 final class LeaderFlusher {
     private static final long MAX_INLINE_SIZE_BYTES = 1 << 10;
@@ -31,6 +32,10 @@ final class LeaderFlusher {
         this.executor = executor;
     }
 
+    boolean isFlushed() {
+        return !isRunning;
+    }
+
     void flushNewEntries() throws IOException {
         LeaderState leaderState = node.state().leaderState();
         long index = log.getLastIndex();
@@ -45,7 +50,8 @@ final class LeaderFlusher {
             return;
         }
         isRunning = true;
-        if (log.getUnflushedBytes() <= MAX_INLINE_SIZE_BYTES
+        if (index <= log.getCommitIndex() + 1
+                && log.getUnflushedBytes() <= MAX_INLINE_SIZE_BYTES
                 && logAdapter.getMaxSyncTimeMs() <= MAX_INLINE_SYNC_TIME_MS) {
             // In a later task, so that the answers to the previous entry do not wait for this fsync.
             executor.executeLater(() -> {

@@ -135,6 +135,8 @@ final class LogAdapter implements RaftStore {
         try {
             log.finishFlush();
             if (log.isDirty()) {
+                // A leader's appends need not wait while it encodes and writes its own record.
+                context.network().flush();
                 recordSyncTime(completeWrite(log.startFlush()));
                 log.finishFlush();
             }

@@ -34,7 +34,7 @@ final class LoopExecutor implements RaftNodeExecutor {
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         if (task instanceof LeaderBackoffResetTask) {
-            // Heartbeats detect a lost append sooner, and need no timer of their own.
+            // It would restart the sender that AppendSender replaces.
             return;
         }
         long delayMs = unit.toMillis(delay);

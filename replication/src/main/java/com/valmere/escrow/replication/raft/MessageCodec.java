@@ -62,6 +62,7 @@ final class MessageCodec {
         int term = envelope.getTerm();
         return switch (envelope.getKindCase()) {
             case APPEND -> decodeAppend(sender, term, envelope.getAppend());
+            // Without a flow control number MicroRaft leaves the next append to AppendSender.
             case APPEND_ACCEPTED ->
                 MODELS.createAppendEntriesSuccessResponseBuilder()
                         .setGroupId(GROUP_ID)
@@ -69,8 +70,6 @@ final class MessageCodec {
                         .setTerm(term)
                         .setLastLogIndex(envelope.getAppendAccepted().getMatchIndex())
                         .setQuerySequenceNumber(envelope.getAppendAccepted().getQuerySequence())
-                        .setFlowControlSequenceNumber(
-                                envelope.getAppendAccepted().getFlowSequence())
                         .build();
             // Without an expected index MicroRaft leaves the follower's next index to AppendSender.
             case APPEND_REJECTED ->
@@ -79,8 +78,6 @@ final class MessageCodec {
                         .setSender(sender)
                         .setTerm(term)
                         .setQuerySequenceNumber(envelope.getAppendRejected().getQuerySequence())
-                        .setFlowControlSequenceNumber(
-                                envelope.getAppendRejected().getFlowSequence())
                         .build();
             case PRE_VOTE_REQUEST ->
                 MODELS.createPreVoteRequestBuilder()

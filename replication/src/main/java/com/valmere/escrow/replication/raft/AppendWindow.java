@@ -1,0 +1,71 @@
+package com.valmere.escrow.replication.raft;
+
+import com.valmere.escrow.replication.wire.AppendResult;
+
+/**
+ * The appends that are in flight to one follower. Each has a sequence number, and a response answers all appends up to
+ * the number that it repeats. No safety property depends on this class: the follower checks each append against its log.
+ *
+ * <p>The window holds one append until the follower has accepted one, and again after a rejection.
+ */
+final class AppendWindow {
+    /** The sequence number of a heartbeat that needs no response. */
+    static final long NO_SEQUENCE = 0;
+
+    private final int maxAppendCount;
+    private long sentIndex;
+    private long sentSequence;
+    private long answeredSequence;
+    private boolean isMatching;
+
+    AppendWindow(int maxAppendCount, long sentIndex) {
+        this.maxAppendCount = maxAppendCount;
+        this.sentIndex = sentIndex;
+    }
+
+    /** Returns the index at which the follower's log ends, if it accepts all that is in flight. */
+    long getSentIndex() {
+        return sentIndex;
+    }
+
+    boolean isOpen() {
+        return sentSequence - answeredSequence < (isMatching ? maxAppendCount : 1);
+    }
+
+    /** Returns the sequence number of a new append. */
+    long trackAppend(int entryCount) {
+        sentIndex += entryCount;
+        return ++sentSequence;
+    }
+
+    /** Repeats the number of an unanswered append: if that or its response was lost, the heartbeat's replaces it. */
+    long trackHeartbeat() {
+        if (sentSequence > answeredSequence) {
+            return sentSequence;
+        }
+        return isMatching ? NO_SEQUENCE : trackAppend(0);
+    }
+
+    void handleAcceptance(AppendResult result) {
+        sentIndex = Math.max(sentIndex, result.getMatchIndex());
+        if (result.getFlowSequence() > answeredSequence) {
+            answeredSequence = result.getFlowSequence();
+            isMatching = true;
+            if (answeredSequence == sentSequence) {
+                // A follower may take only part of an append.
+                sentIndex = result.getMatchIndex();
+            }
+        }
+    }
+
+    /** Gives up the appends in flight. Returns false if an earlier response has already covered this one. */
+    boolean handleRejection(AppendResult result) {
+        if (result.getFlowSequence() != NO_SEQUENCE && result.getFlowSequence() <= answeredSequence) {
+            return false;
+        }
+        answeredSequence = sentSequence;
+        isMatching = false;
+        sentIndex = Math.min(sentIndex, result.getMatchIndex());
+        return true;
+    }
+}
