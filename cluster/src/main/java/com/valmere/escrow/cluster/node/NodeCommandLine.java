@@ -50,16 +50,18 @@ public final class NodeCommandLine {
             "-XX:TrimNativeHeapInterval=20000",
             // A code cache below 240 MiB is one segment, not three, and so fills fewer huge pages.
             "-XX:ReservedCodeCacheSize=64m",
-            // One C1 thread, and up to four C2 threads while their queue is long.
-            "-XX:CICompilerCount=5",
-            // At a store's usual rate the optimizing compiler costs more CPU and memory than it saves. With these
-            // thresholds it starts after hours at that rate. HighLoadOptions lowers them.
+            "-XX:CICompilerCount=2",
+            // A store wakes with cold caches, where optimized code halves the time of a sale. These thresholds compile
+            // the sale path within a minute at the usual rate.
             "-XX:Tier0ProfileDelayFactor=1",
-            "-XX:Tier2ProfileDelayFactor=500",
-            "-XX:Tier4InvocationThreshold=100000",
-            "-XX:Tier4MinInvocationThreshold=12000",
-            "-XX:Tier4CompileThreshold=300000",
-            "-XX:Tier4BackEdgeThreshold=800000",
+            "-XX:Tier2ProfileDelayFactor=1",
+            "-XX:Tier2InvokeNotifyFreqLog=8",
+            "-XX:Tier3InvokeNotifyFreqLog=8",
+            "-XX:Tier4InvocationThreshold=1000",
+            // Less inlining and no unrolling save more than half of that compilation's time, and some of its memory.
+            "-XX:FreqInlineSize=70",
+            "-XX:InlineSmallCode=500",
+            "-XX:LoopUnrollLimit=0",
             // Two JVM threads otherwise wake five times a second.
             "-XX:AsyncDeflationInterval=0",
             "-XX:ServiceThreadCleanupInterval=0");
