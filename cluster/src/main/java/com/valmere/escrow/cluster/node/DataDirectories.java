@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.node;
 
+import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.transport.LocalDisk;
@@ -32,7 +33,13 @@ public final class DataDirectories {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
         try (var _ = new DataDirectoryLock(directory)) {
-            RaftReplicaFactory.trustDisk(LocalDisk.open(directory), config.id());
+            LocalDisk disk = LocalDisk.open(directory);
+            // Two empty nodes would outvote the one that has the group's data.
+            if (!DiskSeals.isFormatted(disk)) {
+                throw new IOException("cannot trust " + config.id() + ": " + directory + " holds no data of this node."
+                        + " Move its data directory there, or start it empty without this command.");
+            }
+            RaftReplicaFactory.trustDisk(disk, config.id());
         }
     }
 }

@@ -1,5 +1,9 @@
 package com.valmere.escrow.cluster.node;
 
+import org.slf4j.LoggerFactory;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,9 +18,15 @@ public final class DataDirectoryLock implements Closeable {
 
     private final FileChannel channel;
 
-    /** Creates {@code dataDirectory} if it is absent. */
+    /** Creates {@code dataDirectory} if it is absent, and closes it to other users: it may hold gift-card codes. */
     public DataDirectoryLock(Path dataDirectory) throws IOException {
         LocalDisk.open(dataDirectory);
+        try {
+            Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwx------"));
+        } catch (FileSystemException e) {
+            // The root of a mounted volume may belong to another user.
+            LoggerFactory.getLogger(DataDirectoryLock.class).warn("cannot set mode 0700 on {}", e.getMessage());
+        }
         channel =
                 FileChannel.open(dataDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (!tryLock()) {

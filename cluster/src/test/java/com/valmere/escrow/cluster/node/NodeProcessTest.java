@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.node;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,6 +118,21 @@ class NodeProcessTest {
         assertThatThrownBy(() -> DataDirectories.formatDirectory(stoppedNode)).hasMessageEndingWith("is not empty");
         assertThatThrownBy(() -> DataDirectories.formatDirectory(directory.getConfigFile(NODE)))
                 .hasMessageContaining("is in use");
+    }
+
+    @Test
+    void trustsOnlyADataDirectoryThatHasBelongedToTheNode() throws IOException {
+        Path stoppedNode = directory.getConfigFile(NodeId.ofHub(2, 1));
+
+        assertThatThrownBy(() -> DataDirectories.trustDirectory(stoppedNode)).hasMessageContaining("holds no data");
+        DataDirectories.formatDirectory(stoppedNode);
+        DataDirectories.trustDirectory(stoppedNode);
+    }
+
+    @Test
+    void closesItsDataDirectoryToOtherUsers() throws IOException {
+        assertThat(Files.getPosixFilePermissions(Path.of(config.dataDirectory())))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
 
     private HttpResponse<String> sendGet(String path, String token) {
