@@ -164,6 +164,23 @@ class HubDecisionTest {
         assertThat(store.post("/v1/sales", sale).status()).isEqualTo(201);
     }
 
+    /** The operator stops a store's nodes once its retirement is acknowledged, which may be during recovery. */
+    @Test
+    void aRetiredStoreHandsItsQueuedChargesOverBeforeItAcknowledges() {
+        store.partitionStore();
+        store.postOperation("/v1/supplier-charges", CHARGE);
+        store.hubs.isArchiving = false;
+        store.simulator.getNetwork().healAll();
+        store.waitForMode("recovery");
+        store.simulator.runFor(1_000);
+
+        store.hubs.shards.forEach(shard -> store.hubs.pushDirectives(
+                shard, Directive.newBuilder().setRetirement(Retirement.getDefaultInstance())));
+        store.waitForDirectives();
+
+        assertThat(store.hubs.shards.getFirst().charges).hasSize(1);
+    }
+
     private Intent waitForIntent() {
         store.simulator.runUntil(() -> store.hubs.shards.stream().anyMatch(shard -> !shard.intents.isEmpty()));
         return store.hubs.shards.stream()

@@ -120,5 +120,7 @@ final class Directives {
                 .forEach(key -> recall.addKeys(key).addQuantities(0));
         applyRecall(recall.build());
         session.markRetired();
+        // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
+        state.releaseCharges();
     }
 }

@@ -216,9 +216,13 @@ public final class StoreState {
 
     void releaseChargesIfConnected() {
         if (getMode() == Mode.CONNECTED) {
-            charges.drainCharges()
-                    .forEach(charge -> appendRecord(LogRecord.newBuilder().setReleasedCharge(charge)));
+            releaseCharges();
         }
+    }
+
+    void releaseCharges() {
+        charges.drainCharges()
+                .forEach(charge -> appendRecord(LogRecord.newBuilder().setReleasedCharge(charge)));
     }
 
     void advanceRetentionTime(long timeMs) {
