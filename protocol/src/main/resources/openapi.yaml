@@ -1157,7 +1157,8 @@ components:
         - 400, 401, 403, 404, 413: malformed, unauthenticated, not permitted, not found, too large. Nothing changed.
         - 410 `identity_expired`: the outcome has expired. The operation is not applied again; the hub has its record.
         - 422 `idempotency_conflict`: the identity was already used with a different body.
-        - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`): the outcome is unknown. Send the same request
+        - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`, `store_superseded`): the outcome is unknown.
+          Send the same request
           again, to any node.
       content:
         application/problem+json:

@@ -150,7 +150,8 @@ final class StoreCommand {
 
         @Option(
                 names = "--force",
-                description = "Do not wait for the store. The sales that it has not reported are never merged.")
+                description =
+                        "Do not wait for the store. The sales that it has not reported are merged only if it connects again.")
         private boolean isForced;
 
         @Option(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -113,6 +115,37 @@ class RebuildTest extends ChainFixture {
                 .isZero();
     }
 
+    /** Its next sales would take positions that the hubs have merged, and so would never reach the ledger. */
+    @Test
+    void aStoreThatIsRestoredFromABackupRecordsNothingUntilItIsRebuilt() throws IOException {
+        List<NodeId> storeNodes = ApiClient.getStoreNodes(1);
+        Map<NodeId, SimulatedDisk> backups = createBackups(storeNodes);
+        sellItems(1, 1);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        restoreBackups(storeNodes, backups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(sendSaleOnce().status()).isEqualTo(503);
+
+        rebuildStores(List.of(1), () -> {});
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        assertThat(getSold()).isEqualTo(3);
+        assertCleanAudit();
+    }
+
+    /** Its slices are back in the pool, and no shard will merge its sales. */
+    @Test
+    void aCutOffStoreStopsSellingWhenItLearnsThatItWasRebuilt() {
+        SimulatedNetwork.Cut cut = blockReports();
+        callHub("POST", "/v1/stores/1/rebuild", null);
+        cut.heal();
+        simulator.runFor(3_000);
+
+        assertThat(sendSaleOnce().status()).isEqualTo(503);
+    }
+
     @Test
     void hubsRestoredFromABackupRegainEveryOperationFromTheStores() throws IOException {
         sellItems(1, 1);
@@ -120,9 +153,7 @@ class RebuildTest extends ChainFixture {
         List<NodeId> hubNodes = cluster.getNodeIds().stream()
                 .filter(node -> node.role() == NodeId.Role.HUB)
                 .toList();
-        Map<NodeId, SimulatedDisk> backups = new HashMap<>();
-        hubNodes.forEach(
-                node -> backups.put(node, simulator.getHost(node).getDisk().copy()));
+        Map<NodeId, SimulatedDisk> backups = createBackups(hubNodes);
         String code = postOperation(2, "/v1/gift-cards", Map.of("amount", 500))
                 .get("code")
                 .asString();
@@ -131,15 +162,7 @@ class RebuildTest extends ChainFixture {
         postOperation(3, "/v1/accounts", Map.of("account", "99"));
         simulator.runFor(3_000);
 
-        for (NodeId node : hubNodes) {
-            SimulatedHost host = simulator.getHost(node);
-            host.crash();
-            host.replaceDisk(backups.get(node));
-            RaftReplicaFactory.trustDisk(host.getDisk(), node);
-        }
-        // The last messages of the lost hubs would show the restored ones that they are copies.
-        simulator.runFor(1_000);
-        hubNodes.forEach(cluster::startNode);
+        restoreBackups(hubNodes, backups);
         simulator.runFor(2 * SETTLE_TIME_MS);
         rebuildStores(List.of(1, 2, 3), () -> {});
 
@@ -154,6 +177,32 @@ class RebuildTest extends ChainFixture {
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
                 .isEmpty();
         assertCleanAudit();
+    }
+
+    private Map<NodeId, SimulatedDisk> createBackups(List<NodeId> nodes) {
+        Map<NodeId, SimulatedDisk> backups = new HashMap<>();
+        nodes.forEach(
+                node -> backups.put(node, simulator.getHost(node).getDisk().copy()));
+        return backups;
+    }
+
+    private void restoreBackups(List<NodeId> nodes, Map<NodeId, SimulatedDisk> backups) throws IOException {
+        for (NodeId node : nodes) {
+            SimulatedHost host = simulator.getHost(node);
+            host.crash();
+            host.replaceDisk(backups.get(node));
+            RaftReplicaFactory.trustDisk(host.getDisk(), node);
+        }
+        // The last messages of the lost nodes would show the restored ones that they are copies.
+        simulator.runFor(1_000);
+        nodes.forEach(cluster::startNode);
+    }
+
+    private HttpResponse sendSaleOnce() {
+        Object body =
+                createWrite(1, "/v1/sales", Map.of("lines", createLines(1))).body();
+        return simulator.await(
+                simulator.getHost(NodeId.ofStore(1, 1)).sendPost("/v1/sales", Json.MAPPER.writeValueAsString(body)));
     }
 
     /** Sends the hub request twice, as a client does after a lost reply. */

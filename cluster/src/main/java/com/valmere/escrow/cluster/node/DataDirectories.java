@@ -1,8 +1,8 @@
 package com.valmere.escrow.cluster.node;
 
-import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,16 +1,16 @@
 package com.valmere.escrow.cluster.node;
 
-import org.slf4j.LoggerFactory;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a second process out of a data directory. The operating system releases it when the process dies. */
 public final class DataDirectoryLock implements Closeable {

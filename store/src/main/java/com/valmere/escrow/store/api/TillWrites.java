@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.json.Prefetch;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
@@ -98,6 +99,9 @@ final class TillWrites {
     private CompletableFuture<HttpResponse> submitWrite(Attempt attempt, long deadlineMs) {
         if (!state.hasConnected()) {
             throw new UnavailableException("this store has not yet connected to a hub for the first time");
+        }
+        if (state.isSuperseded()) {
+            throw new Problem(503, "store_superseded", "the hubs have a later state of this store; rebuild it");
         }
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
     }

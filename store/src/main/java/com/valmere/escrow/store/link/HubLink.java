@@ -218,14 +218,8 @@ public final class HubLink {
             return;
         }
         long position = state.getLog().getPosition();
-        if (reply.getCursor() > position || reply.getEpoch() > link.session.getEpoch()) {
-            LOGGER.warn(
-                    "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}; if it lost its disks, run 'escrow store rebuild'",
-                    link.shard,
-                    reply.getCursor(),
-                    reply.getEpoch(),
-                    position,
-                    link.session.getEpoch());
+        if (state.isSuperseded() || reply.getCursor() > position || reply.getEpoch() > link.session.getEpoch()) {
+            handleLaterState(link, reply);
             return;
         }
         if (link.stagingTarget == NOT_STAGING) {
@@ -240,6 +234,27 @@ public final class HubLink {
         leases.extendLease(link.shard, leaseExpiryTimeMs);
         leaseListener.run();
         changeMode(link, Mode.RECOVERY);
+    }
+
+    /**
+     * Stops a store that a shard is ahead of for good: its next positions would reach the cursor, and be skipped. A
+     * deposed leader sees the same, but cannot commit.
+     */
+    private void handleLaterState(ShardLink link, Reply reply) {
+        if (state.isSuperseded()) {
+            return;
+        }
+        LOGGER.warn(
+                "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}; if it lost its"
+                        + " disks or was restored from a copy, run 'escrow store rebuild'",
+                link.shard,
+                reply.getCursor(),
+                reply.getEpoch(),
+                state.getLog().getPosition(),
+                link.session.getEpoch());
+        if (state.hasConnected()) {
+            committer.submitCommand(StoreCommand.newBuilder().setSupersede(true));
+        }
     }
 
     /** Commits the seed once every shard offers it, because only then is the hubs' part of the rebuild complete. */

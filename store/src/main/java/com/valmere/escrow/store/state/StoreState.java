@@ -41,6 +41,7 @@ public final class StoreState {
     private long retentionTimeMs;
     private long archivedPosition;
     private StoreSeed seed;
+    private boolean isSuperseded;
 
     private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, LogFiles files) throws IOException {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
@@ -57,6 +58,7 @@ public final class StoreState {
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
         this.seed = snapshot.getSeed();
+        this.isSuperseded = snapshot.getIsSuperseded();
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
@@ -167,6 +169,11 @@ public final class StoreState {
         return false;
     }
 
+    /** Returns whether the hubs have a later state of this store, so that nothing it records could be merged. */
+    public boolean isSuperseded() {
+        return isSuperseded;
+    }
+
     /** Returns the digest of the slices of each shard, for an audit. */
     public List<SliceDigest> computeSliceDigests(int store) {
         long[] digests = new long[sessions.size() + 1];
@@ -183,6 +190,10 @@ public final class StoreState {
             sessions.forEach(session -> session.restartSession(newSeed));
             seed = newSeed.toBuilder().clearTills().build();
         }
+    }
+
+    void markSuperseded() {
+        isSuperseded = true;
     }
 
     CreditLimit getCreditLimit() {
@@ -249,6 +260,7 @@ public final class StoreState {
         StoreSnapshot head = builder.setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setRetentionTimeMs(retentionTimeMs)
                 .setArchivedPosition(archivedPosition)
+                .setIsSuperseded(isSuperseded)
                 .addAllSessions(sessions.stream().map(Session::captureSnapshot).toList())
                 .addAllSpending(spending.stream()
                         .map(UnreflectedSpending::captureSnapshot)

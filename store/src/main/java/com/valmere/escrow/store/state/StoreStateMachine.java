@@ -80,6 +80,10 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 current.applySeed(command.getSeed());
                 yield Result.Applied.NO_DECISIONS;
             }
+            case SUPERSEDE -> {
+                current.markSuperseded();
+                yield Result.Applied.NO_DECISIONS;
+            }
             case KIND_NOT_SET ->
                 throw new IllegalStateException("the command at index " + index + " has no known kind");
         };
