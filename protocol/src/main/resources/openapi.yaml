@@ -636,22 +636,38 @@ paths:
     get:
       tags: [hub]
       operationId: readFeed
-      summary: Follow imports, adjustments and compensations
-      description: Save `cursor`, and pass it as `after` later, to any hub, to get exactly the entries added since.
+      summary: Follow the stores' operations, imports, adjustments and compensations
+      description: |
+        Save `cursor`, and pass it as `after` later, to any hub, to get exactly the entries added since. A cursor
+        of more than 2,000 stores is too long for a URL: use `POST`.
       parameters:
         - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/FeedSources'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
-        '200':
-          description: One page.
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/Page'
-                required: [entries]
-                properties:
-                  entries: {type: array, items: {$ref: '#/components/schemas/FeedEntry'}}
+        '200': {$ref: '#/components/responses/FeedPage'}
+        '409':
+          $ref: '#/components/responses/Problem'
+          description: '`ledger_restored`: the hubs have lost entries that the cursor has read. Continue from `cursor`.'
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      tags: [hub]
+      operationId: readFeedWithBody
+      summary: Read the feed like `GET`, with the cursor in the body
+      parameters:
+        - $ref: '#/components/parameters/FeedSources'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                after: {type: string, description: The `cursor` of the previous page.}
+      responses:
+        '200': {$ref: '#/components/responses/FeedPage'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/items:
     get:
@@ -1069,6 +1085,11 @@ components:
     Till: {name: till, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 64}}
     Sequence: {name: sequence, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
     ActionId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
+    FeedSources:
+      name: sources
+      in: query
+      description: '`hub`, a store or a range of stores. By default, everything. The cursor remembers it.'
+      schema: {type: string, examples: [hub, '7', 1-200]}
     IfMatch:
       name: If-Match
       in: header
@@ -1142,6 +1163,19 @@ components:
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Settings'}
+    FeedPage:
+      description: One page. It may be short or empty although `next` is not null.
+      content:
+        application/json:
+          schema:
+            $ref: '#/components/schemas/Page'
+            required: [entries, cursor]
+            properties:
+              entries: {type: array, items: {$ref: '#/components/schemas/FeedEntry'}}
+              lagging_stores:
+                type: [array, 'null']
+                description: On the last page, the stores with merged operations that the feed has yet to deliver.
+                items: {$ref: '#/components/schemas/Store'}
     ImportCounts:
       description: The batch is committed.
       content:
@@ -1444,14 +1478,16 @@ components:
         reported_position: {$ref: '#/components/schemas/Count'}
     FeedEntry:
       type: object
-      required: [id, type, recorded_at, data]
+      required: [id, type, data]
       properties:
-        id: {type: integer, format: int64}
-        type: {enum: [import, adjustment, compensation]}
+        id: {type: string, description: Unique and the same at every hub.}
+        type: {enum: [operation, import, adjustment, compensation, pruned_history]}
         recorded_at: {type: string, format: date-time}
         data:
           anyOf:
             - $ref: '#/components/schemas/Compensation'
+            - $ref: '#/components/schemas/RecordedOperation'
+            - {type: object, title: pruned_history, required: [store, after_position, last_position]}
             - {type: object, title: import, required: [subject, row_count, total_quantity]}
             - {type: object, title: adjustment, required: [sku, quantity, reason, idempotency_key]}
     ProductRow:

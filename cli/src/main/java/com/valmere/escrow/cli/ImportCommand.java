@@ -11,6 +11,9 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
 import picocli.CommandLine.Command;
@@ -50,7 +53,9 @@ final class ImportCommand extends BaseCommand {
     @Mixin
     private HubOptions hubOptions;
 
-    @Option(names = "--dry-run", description = "Only validate the file. This needs no cluster.")
+    @Option(
+            names = "--dry-run",
+            description = "Only validate the file. This needs no cluster, so home_store is not looked up.")
     private boolean isDryRun;
 
     @Option(
@@ -71,7 +76,7 @@ final class ImportCommand extends BaseCommand {
     @Override
     void execute() throws IOException {
         HubClient hubs = isDryRun ? null : hubOptions.createClient();
-        CsvImport rows = readFile();
+        CsvImport rows = readFile(hubs == null ? _ -> true : listStoreNumbers(hubs)::contains);
         rows.streamRows()
                 .limit(Math.max(0, previewRowCount))
                 .forEach(row -> getOutput().println(Json.MAPPER.writeValueAsString(row)));
@@ -85,7 +90,11 @@ final class ImportCommand extends BaseCommand {
         }
     }
 
-    private CsvImport readFile() throws IOException {
+    private static Set<Integer> listStoreNumbers(HubClient hubs) {
+        return hubs.listStores().stream().map(HubClient.Store::store).collect(Collectors.toSet());
+    }
+
+    private CsvImport readFile(IntPredicate isKnownStore) throws IOException {
         boolean isStandardInput = file.toString().equals("-");
         if (Files.isDirectory(file)) {
             throw new CommandException(file + " is a directory. Name a CSV file.");
@@ -95,7 +104,7 @@ final class ImportCommand extends BaseCommand {
                 ProgressBar bar = ProgressBars.create("Checking", sizeBytes, " MB", 1_000_000)) {
             String name = isStandardInput ? "standard input" : file.toString();
             return CsvImport.readFile(
-                    subject, new CsvFile(name, new ProgressBarWrappedInputStream(input, bar), charset));
+                    subject, new CsvFile(name, new ProgressBarWrappedInputStream(input, bar), charset), isKnownStore);
         }
     }
 

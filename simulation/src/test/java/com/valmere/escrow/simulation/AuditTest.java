@@ -123,6 +123,9 @@ class AuditTest extends ChainFixture {
             assertThat(page.get("pruned_through").asLong())
                     .isEqualTo(page.at("/operations/0/position").asLong() - 1);
         }
+        assertThat(callHub("GET", "/v1/feed?sources=1", null).get("entries"))
+                .map(entry -> entry.get("type").asString())
+                .containsExactly("pruned_history", "operation");
         assertThat(runAudit("").findValuesAsString("operation_count")).containsExactly("1", "1", "1");
         assertCleanAudit();
     }

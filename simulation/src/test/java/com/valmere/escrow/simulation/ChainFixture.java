@@ -103,6 +103,15 @@ abstract class ChainFixture {
         return client.await(Request.ofWrite(HUB_NODES, method, target, body));
     }
 
+    void adjustItem(String idempotencyKey) {
+        client.await(new Request(
+                HUB_NODES,
+                "POST",
+                "/v1/items/apple/adjustments",
+                Map.of("Idempotency-Key", idempotencyKey),
+                Map.of("quantity", 1, "reason", "count")));
+    }
+
     JsonNode sellItems(int store, long quantity) {
         return postOperation(store, "/v1/sales", Map.of("lines", createLines(quantity)));
     }

@@ -160,6 +160,9 @@ class RebuildTest extends ChainFixture {
         postOperation(
                 1, "/v1/sales", Map.of("lines", createLines(5_000), "gift_card", Map.of("code", code, "amount", 30)));
         postOperation(3, "/v1/accounts", Map.of("account", "99"));
+        adjustItem("after-the-backup");
+        String feedCursor =
+                callHub("GET", "/v1/feed?sources=hub", null).get("cursor").asString();
         simulator.runFor(3_000);
 
         restoreBackups(hubNodes, backups);
@@ -167,6 +170,15 @@ class RebuildTest extends ChainFixture {
         rebuildStores(List.of(1, 2, 3), () -> {});
 
         assertThat(getSold()).isEqualTo(5_001);
+        adjustItem("after-the-restore");
+        Answer refusal = client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/feed?after=" + feedCursor));
+        assertThat(refusal.status()).isEqualTo(409);
+        assertThat(callHub(
+                                "GET",
+                                "/v1/feed?after=" + refusal.body().get("cursor").asString(),
+                                null)
+                        .findValuesAsString("idempotency_key"))
+                .containsExactly("after-the-restore");
         assertThat(client.await(Request.ofWrite(
                                 ApiClient.getStoreNodes(3), "POST", "/v1/gift-cards/lookup", Map.of("code", code)))
                         .get("balance")

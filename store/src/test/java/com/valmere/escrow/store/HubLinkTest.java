@@ -203,6 +203,7 @@ class HubLinkTest {
     void aBalanceIsNullInACutEvenBeforeTheLeaseLapses() {
         store.addAccount("42", 100, 30);
         assertThat(store.get("/v1/accounts/43").status()).isEqualTo(404);
+        assertThat(store.get("/v1/accounts/43").body().get("code").asString()).isEqualTo("unknown_account");
         store.cutLink();
 
         assertThat(store.get("/v1/accounts/42").body())

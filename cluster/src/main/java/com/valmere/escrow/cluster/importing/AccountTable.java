@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Loyalty accounts with their opening points. Primitive columns hold 12 million of them in 500 MB. */
 final class AccountTable implements ImportTable {
@@ -23,7 +24,10 @@ final class AccountTable implements ImportTable {
     private final IntArrayList lineNumbers = new IntArrayList();
     private final Long2IntOpenHashMap rowIndexesByKey = new Long2IntOpenHashMap();
 
-    AccountTable() {
+    private final IntPredicate isKnownStore;
+
+    AccountTable(IntPredicate isKnownStore) {
+        this.isKnownStore = isKnownStore;
         rowIndexesByKey.defaultReturnValue(-1);
     }
 
@@ -43,6 +47,10 @@ final class AccountTable implements ImportTable {
         int homeStore = row.getText("home_store").isEmpty()
                 ? NO_HOME_STORE
                 : (int) row.getInteger("home_store", 1, Limits.MAX_STORE_COUNT);
+        if (homeStore != NO_HOME_STORE && !isKnownStore.test(homeStore)) {
+            throw row.createError(
+                    "home_store", "is not a store of this chain. Open it first, or leave the cell empty.");
+        }
 
         int firstIndex = rowIndexesByKey.putIfAbsent(key, keys.size());
         if (firstIndex >= 0) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -43,18 +44,18 @@ public final class CsvImport {
     private final ImportTable table;
     private int duplicateCount;
 
-    private CsvImport(Subject subject) {
+    private CsvImport(Subject subject, IntPredicate isKnownStore) {
         this.subject = subject;
         this.table = switch (subject) {
             case PRODUCTS -> new ProductTable();
-            case ACCOUNTS -> new AccountTable();
+            case ACCOUNTS -> new AccountTable(isKnownStore);
             case DEMAND -> new DemandTable();
         };
     }
 
     /** Reads and validates all of {@code file}, without contacting a hub. */
-    public static CsvImport readFile(Subject subject, CsvFile file) throws IOException {
-        CsvImport csvImport = new CsvImport(subject);
+    public static CsvImport readFile(Subject subject, CsvFile file, IntPredicate isKnownStore) throws IOException {
+        CsvImport csvImport = new CsvImport(subject, isKnownStore);
         file.readRows(
                 csvImport.table.getColumns(), row -> csvImport.duplicateCount += csvImport.table.addRow(row) ? 0 : 1);
         return csvImport;

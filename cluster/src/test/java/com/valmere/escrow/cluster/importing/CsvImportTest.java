@@ -116,11 +116,13 @@ class CsvImportTest {
 
     @Test
     void listsEveryInvalidAccount() {
-        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, "account,points,home_store\n1,5,1\n1,6,1\nA7,1,1\n2,1,0\n"))
+        assertThatThrownBy(() ->
+                        readRows(Subject.ACCOUNTS, "account,points,home_store\n1,5,1\n1,6,1\nA7,1,1\n2,1,0\n3,1,99\n"))
                 .hasMessageContainingAll(
                         "line 3, column account, value \"1\": is also on line 2",
                         "line 4, column account, value \"A7\"",
-                        "line 5, column home_store, value \"0\"");
+                        "line 5, column home_store, value \"0\"",
+                        "line 6, column home_store, value \"99\": is not a store");
     }
 
     @Test
@@ -144,7 +146,10 @@ class CsvImportTest {
     }
 
     private static List<String> readRows(Subject subject, byte[] content, Charset charset) throws IOException {
-        return CsvImport.readFile(subject, new CsvFile("test.csv", new ByteArrayInputStream(content), charset))
+        return CsvImport.readFile(
+                        subject,
+                        new CsvFile("test.csv", new ByteArrayInputStream(content), charset),
+                        store -> store <= 2)
                 .streamRows()
                 .map(Json.MAPPER::writeValueAsString)
                 .toList();

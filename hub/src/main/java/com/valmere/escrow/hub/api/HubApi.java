@@ -23,7 +23,7 @@ public final class HubApi {
         new BalanceEndpoints(shards).registerRoutes(routes);
         new StoreEndpoints(shards, router, archivedPositions).registerRoutes(routes);
         new ImportEndpoints(context.loop(), shards).registerRoutes(routes);
-        new FeedEndpoints(shards).registerRoutes(routes);
+        new CompensationEndpoint(new Pages(shards)).registerRoutes(routes);
         new ActionEndpoints(shards).registerRoutes(routes);
         new ChainEndpoints(shards).registerRoutes(routes);
         ConsoleEndpoints.registerRoutes(routes);

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Reads a JSON object that has only the declared fields, each with its own reader. */
-final class ObjectReader {
+public final class ObjectReader {
     private final Map<Field, Consumer<StrictJsonReader>> valueReaders = new EnumMap<>(Field.class);
     private long requiredFields;
     private long optionalFields;
@@ -19,7 +19,7 @@ final class ObjectReader {
         return this;
     }
 
-    ObjectReader allowField(Field field, Consumer<StrictJsonReader> valueReader) {
+    public ObjectReader allowField(Field field, Consumer<StrictJsonReader> valueReader) {
         optionalFields |= Field.toSet(field);
         valueReaders.put(field, valueReader);
         return this;
@@ -33,7 +33,7 @@ final class ObjectReader {
     }
 
     /** Reads a request's body, which may be empty if no field is required. */
-    void readBody(byte[] body) {
+    public void readBody(byte[] body) {
         if (body.length > 0 || requiredFields != 0) {
             StrictJsonReader.readDocument(body, this::readObject);
         }

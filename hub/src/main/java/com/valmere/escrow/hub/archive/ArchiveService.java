@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.archive.discrepancy.DiscrepancyEndpoint;
 import com.valmere.escrow.hub.archive.discrepancy.ExcessReturnFinder;
 import com.valmere.escrow.hub.archive.discrepancy.MergedHistoryBarrier;
 import com.valmere.escrow.hub.archive.discrepancy.ReversalScanner;
+import com.valmere.escrow.hub.archive.query.FeedReader;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
 import com.valmere.escrow.hub.archive.query.HistoryReader;
@@ -18,6 +19,7 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
 import com.valmere.escrow.hub.archive.transfer.Scrubber;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
+import com.valmere.escrow.hub.feed.FeedEndpoint;
 import com.valmere.escrow.hub.ledger.LedgerView;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
@@ -41,6 +43,8 @@ public final class ArchiveService {
     private final ArchiveStorage storage;
     private final HistoryClient client;
     private final HistoryReader reader;
+    private final FeedReader feedReader;
+    private final FeedEndpoint feedEndpoint;
     private final AuditWorker auditWorker;
     private final AuditEndpoint auditEndpoint;
     private final ExcessReturnFinder excessReturns;
@@ -60,6 +64,8 @@ public final class ArchiveService {
         client = new HistoryClient(context, rpc);
         SkuCache skus = new SkuCache(ledger, context.shardCount());
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
+        feedReader = new FeedReader(context.loop(), storage, skus);
+        feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledgerCapture, storage, client));
         auditEndpoint = new AuditEndpoint(context, client, skus);
         rebuilder = new StoreRebuilder(context, ledger, storage, client);
@@ -88,6 +94,7 @@ public final class ArchiveService {
 
     public void registerRoutes(Routes routes) {
         new HistoryEndpoints(client).registerRoutes(routes);
+        feedEndpoint.registerRoutes(routes);
         auditEndpoint.registerRoutes(routes);
         discrepancyEndpoint.registerRoutes(routes);
     }
@@ -102,6 +109,7 @@ public final class ArchiveService {
         CompletableFuture<HistoryResponse.Builder> result = switch (request.getKindCase()) {
             case READ_OPERATIONS ->
                 reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
+            case READ_FEED -> feedReader.readPart(request.getReadFeed()).thenApply(response::setFeedPart);
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);

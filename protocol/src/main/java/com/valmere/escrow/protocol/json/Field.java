@@ -41,7 +41,8 @@ public enum Field {
     ROAMING_ALLOWANCE_CAP,
     RECLAIM_POLICY,
     STATE,
-    NOTE;
+    NOTE,
+    AFTER;
 
     private static final Map<String, Field> BY_NAME = new HashMap<>();
 

@@ -44,11 +44,18 @@ public final class OperationWriter {
 
     /** Returns, as UTF-8, the JSON object whose members {@code fieldWriter} writes. */
     public static byte[] encodeObject(Consumer<JsonGenerator> fieldWriter) {
-        ByteArrayBuilder output = new ByteArrayBuilder();
-        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+        return encodeValue(json -> {
             json.writeStartObject();
             fieldWriter.accept(json);
             json.writeEndObject();
+        });
+    }
+
+    /** Returns, as UTF-8, the JSON value that {@code valueWriter} writes. */
+    public static byte[] encodeValue(Consumer<JsonGenerator> valueWriter) {
+        ByteArrayBuilder output = new ByteArrayBuilder();
+        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+            valueWriter.accept(json);
         }
         return output.toByteArray();
     }

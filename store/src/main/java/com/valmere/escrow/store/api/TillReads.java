@@ -139,7 +139,9 @@ final class TillReads {
         } else if (balance == null) {
             throw new Problem(503, "hub_unavailable", "the hub did not answer; send the request again");
         } else if (!balance.getExists()) {
-            throw new Problem(404, "not_found", isAccount ? "there is no such account" : "no gift card has this code");
+            throw isAccount
+                    ? new Problem(404, "unknown_account", "there is no such account")
+                    : new Problem(404, "unknown_gift_card", "no gift card has this code");
         } else {
             view.put("balance", Math.max(0, balance.getBalance()));
             view.put("debt", Math.max(0, -balance.getBalance()));

@@ -19,7 +19,9 @@ public record HttpLimits(
     public static final HttpLimits STORE = new HttpLimits(1 << 20, 4_096, 4_096, 32 << 20, 300_000, 30_000);
     public static final HttpLimits HUB = new HttpLimits(16 << 20, 4_096, 4_096, 256 << 20, 300_000, 60_000);
 
-    static final int MAX_REQUEST_LINE_SIZE_BYTES = 4 << 10;
+    /** Holds the feed's cursor for 2,000 stores. */
+    static final int MAX_REQUEST_LINE_SIZE_BYTES = 16 << 10;
+
     static final int MAX_HEADERS_SIZE_BYTES = 16 << 10;
 
     /** A connection with this many unanswered requests is not read until one is answered. */

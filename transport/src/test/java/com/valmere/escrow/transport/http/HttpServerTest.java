@@ -94,7 +94,10 @@ class HttpServerTest {
                 Arguments.of(POST_HEAD + "Content-Length: 99999999999\n\n", 413, "body_too_large"),
                 Arguments.of(formatPost("x".repeat(5_000_000)), 413, "body_too_large"),
                 Arguments.of(chunkedHead + "65\n" + "x".repeat(101) + "\n", 413, "body_too_large"),
-                Arguments.of("GET /" + "x".repeat(5_000) + " HTTP/1.1\n\n", 414, "request_line_too_long"),
+                Arguments.of(
+                        "GET /" + "x".repeat(HttpLimits.MAX_REQUEST_LINE_SIZE_BYTES) + " HTTP/1.1\n\n",
+                        414,
+                        "request_line_too_long"),
                 Arguments.of(POST_HEAD + "Padding: " + "x".repeat(20_000) + "\n\n", 431, "headers_too_large"));
     }
 

@@ -18,7 +18,7 @@ import java.util.Set;
 /** Finds operations in the extents of one store. Blocking and thread-safe. */
 public final class OperationScanner {
     /** Ends a page early, which keeps its JSON below the network's message size. */
-    private static final int MAX_PAGE_LINE_COUNT = 25_000;
+    static final int MAX_PAGE_LINE_COUNT = 25_000;
 
     /** {@code hasMore} tells whether the extents hold an operation beyond the page. */
     record OperationPage(List<RecordedOperation> operations, boolean hasMore) {}

@@ -1,0 +1,25 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.outbox.ActionDocuments;
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.http.Routes;
+
+/** Lists the compensations. */
+record CompensationEndpoint(Pages pages) {
+    private static final Pages.RecordList<Compensation> COMPENSATIONS = new Pages.RecordList<>(
+            LedgerQuery.Builder::setListCompensations,
+            QueryResult::getCompensationsList,
+            Compensation::getId,
+            Compensation::getRecordedAtMs);
+
+    void registerRoutes(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/compensations",
+                Routes.Access.READ,
+                request -> pages.readRecords(request, COMPENSATIONS)
+                        .thenApply(page -> page.toResponse("compensations", ActionDocuments::describeCompensation)));
+    }
+}

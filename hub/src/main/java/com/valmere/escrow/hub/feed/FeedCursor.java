@@ -1,0 +1,153 @@
+package com.valmere.escrow.hub.feed;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.wire.StorePositions;
+import com.valmere.escrow.runtime.http.Problem;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a consumer has read each source: a position for each store, and an entry for each shard. Both are the same at
+ * every hub, so no hub keeps state for a consumer. Its text has a checksum, because a truncated one would repeat entries.
+ */
+final class FeedCursor {
+    private static final String VERSION_PREFIX = "1.";
+
+    private final FeedPosition.Builder state;
+
+    private FeedCursor(FeedPosition.Builder state) {
+        this.state = state;
+    }
+
+    /** Returns the cursor {@code after}, or the start of {@code sources} if it is absent or "0". */
+    static FeedCursor parseCursor(@Nullable String after, @Nullable String sources, int shardCount) {
+        FeedPosition.Builder start = parseSources(sources, shardCount);
+        if (after == null || after.equals("0")) {
+            return new FeedCursor(start);
+        }
+        FeedPosition state = decodeState(after);
+        if (state.getEntryIdsCount() != 0 && state.getEntryIdsCount() != shardCount) {
+            throw createCursorProblem();
+        }
+        if (sources != null
+                && (state.getFirstStore() != start.getFirstStore() || state.getLastStore() != start.getLastStore())) {
+            throw Problem.ofInvalidField("sources", "must be absent, or the same as on the first page");
+        }
+        return new FeedCursor(state.toBuilder());
+    }
+
+    String formatCursor() {
+        return encodeState(state.build().toByteString());
+    }
+
+    /** Returns the number of shards whose entries the consumer follows: all or none. */
+    int getShardCount() {
+        return state.getEntryIdsCount();
+    }
+
+    long getEntryId(int shard) {
+        return state.getEntryIds(shard - 1);
+    }
+
+    boolean isLastRead(int shard, FeedEntry entry) {
+        return entry.getId() == getEntryId(shard) && entry.getRecordedAtMs() == state.getEntryTimesMs(shard - 1);
+    }
+
+    void setLastRead(int shard, FeedEntry entry) {
+        state.setEntryIds(shard - 1, entry.getId()).setEntryTimesMs(shard - 1, entry.getRecordedAtMs());
+    }
+
+    int getFirstStore() {
+        return state.getFirstStore();
+    }
+
+    int getLastStore() {
+        return state.getLastStore();
+    }
+
+    int getNextStore() {
+        return Math.max(state.getNextStore(), getFirstStore());
+    }
+
+    void setNextStore(int store) {
+        state.setNextStore(store);
+    }
+
+    long getPosition(int store) {
+        int index = store - getFirstStore();
+        return index < state.getPositionsCount() ? state.getPositions(index) : 0;
+    }
+
+    void advancePositions(StorePositions positions) {
+        for (int i = 0; i < positions.getStoresCount(); i++) {
+            int index = positions.getStores(i) - getFirstStore();
+            while (state.getPositionsCount() <= index) {
+                state.addPositions(0);
+            }
+            state.setPositions(index, positions.getPositions(i));
+        }
+    }
+
+    FeedQuery createQuery(int firstStore, int lastStore, int limit) {
+        List<Long> positions = state.getPositionsList();
+        int firstIndex = Math.min(firstStore - getFirstStore(), positions.size());
+        return FeedQuery.newBuilder()
+                .setFirstStore(firstStore)
+                .setLastStore(lastStore)
+                .addAllPositions(positions.subList(firstIndex, positions.size()))
+                .setLimit(limit)
+                .build();
+    }
+
+    private static FeedPosition.Builder parseSources(@Nullable String sources, int shardCount) {
+        FeedPosition.Builder state = FeedPosition.newBuilder().setFirstStore(1);
+        if (sources == null || sources.equals("hub")) {
+            List<Long> zeros = Collections.nCopies(shardCount, 0L);
+            return state.addAllEntryIds(zeros)
+                    .addAllEntryTimesMs(zeros)
+                    .setLastStore(sources == null ? Limits.MAX_STORE_COUNT : 0);
+        }
+        String[] bounds = sources.split("-", 2);
+        try {
+            long first = QueryParameters.parseInteger("sources", bounds[0], 1, Limits.MAX_STORE_COUNT);
+            long last =
+                    QueryParameters.parseInteger("sources", bounds[bounds.length - 1], first, Limits.MAX_STORE_COUNT);
+            return state.setFirstStore((int) first).setLastStore((int) last);
+        } catch (Problem _) {
+            throw Problem.ofInvalidField("sources", "must be \"hub\", a store, or a range of stores such as 1-200");
+        }
+    }
+
+    private static String encodeState(ByteString bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.asReadOnlyByteBuffer());
+        return VERSION_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray()) + "."
+                + Long.toHexString(checksum.getValue());
+    }
+
+    private static FeedPosition decodeState(String text) {
+        String[] parts = text.split("\\.", -1);
+        try {
+            ByteString bytes = ByteString.copyFrom(Base64.getUrlDecoder().decode(parts[parts.length / 2]));
+            if (encodeState(bytes).equals(text)) {
+                return FeedPosition.parseFrom(bytes);
+            }
+        } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+            // Reported below, like a wrong checksum.
+        }
+        throw createCursorProblem();
+    }
+
+    private static Problem createCursorProblem() {
+        return Problem.ofInvalidField("after", "must be the whole cursor of an earlier page of this chain's feed");
+    }
+}

@@ -1,0 +1,162 @@
+package com.valmere.escrow.hub.feed;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.api.ObjectReader;
+import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.wire.FeedPart;
+import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.json.Field;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.runtime.http.Routes;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the feed: the hub's own entries, then the stores' operations from the archive nodes. A page changes nothing at
+ * any hub, so a request that fails can be sent again to another. Confined to the event loop.
+ */
+public final class FeedEndpoint {
+    private static final int MAX_CURSOR_LENGTH = 1 << 20;
+    private static final ByteString ENTRIES_START = ByteString.copyFromUtf8("{\"entries\":[");
+    private static final ByteString ENTRIES_END = ByteString.copyFromUtf8("],");
+    private static final ByteString SEPARATOR = ByteString.copyFromUtf8(",");
+
+    private record Progress(
+            @Nullable String next, String cursor, @Nullable List<Integer> laggingStores) {}
+
+    private final NodeContext context;
+    private final LedgerClient ledger;
+    private final HistoryClient history;
+
+    public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
+        this.context = context;
+        this.ledger = ledger;
+        this.history = history;
+    }
+
+    public void registerRoutes(Routes routes) {
+        routes.add(
+                "GET",
+                "/v1/feed",
+                Routes.Access.READ,
+                request -> new PageRead(request, request.getQueryParameter("after")).readPage());
+        routes.add(
+                "POST",
+                "/v1/feed",
+                Routes.Access.READ,
+                request -> new PageRead(request, parseBody(request)).readPage());
+    }
+
+    private static @Nullable String parseBody(HttpRequest request) {
+        AtomicReference<@Nullable String> after = new AtomicReference<>(request.getQueryParameter("after"));
+        new ObjectReader()
+                .allowField(Field.AFTER, json -> after.set(json.readText(1, MAX_CURSOR_LENGTH)))
+                .readBody(request.getBody());
+        return after.get();
+    }
+
+    private final class PageRead {
+        private final FeedCursor cursor;
+        private final boolean allowsStale;
+        private final int startStore;
+        private int remainingCount;
+        private ByteString entriesJson = ByteString.EMPTY;
+
+        PageRead(HttpRequest request, @Nullable String after) {
+            cursor = FeedCursor.parseCursor(after, request.getQueryParameter("sources"), context.shardCount());
+            allowsStale = QueryParameters.allowsStale(request);
+            startStore = cursor.getNextStore();
+            remainingCount = QueryParameters.getLimit(request);
+        }
+
+        CompletableFuture<HttpResponse> readPage() {
+            return new HubEntries(ledger)
+                    .readEntries(cursor, remainingCount, allowsStale)
+                    .thenCompose(result -> {
+                        ByteString array = ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(result.entries()));
+                        addEntries(
+                                array.substring(1, array.size() - 1),
+                                result.entries().size());
+                        return result.hasMore() ? CompletableFuture.completedFuture(true) : readArchives(0);
+                    })
+                    .thenCompose(hasMore -> hasMore
+                            ? CompletableFuture.completedFuture(createResponse(true, null))
+                            : listLaggingStores().thenApply(stores -> createResponse(false, stores)));
+        }
+
+        /**
+         * Visits every store once, and returns whether more entries follow. Step 0 reads the archive node of {@link
+         * #startStore} from that store on, and the last step returns to that node for the stores before it.
+         */
+        private CompletableFuture<Boolean> readArchives(int step) {
+            int shardCount = context.shardCount();
+            int firstStore = step == 0 ? startStore : cursor.getFirstStore();
+            int lastStore = step == shardCount ? startStore - 1 : cursor.getLastStore();
+            if (step > shardCount || firstStore > lastStore) {
+                return CompletableFuture.completedFuture(false);
+            }
+            int shard = (Keys.getHomeShard(startStore, shardCount) - 1 + step) % shardCount + 1;
+            HistoryRequest request = HistoryRequest.newBuilder()
+                    .setReadFeed(cursor.createQuery(firstStore, lastStore, remainingCount))
+                    .build();
+            return history.callAnyHub(shard, request).thenCompose(response -> {
+                FeedPart part = response.getFeedPart();
+                addEntries(part.getEntriesJson(), part.getEntryCount());
+                cursor.advancePositions(part.getPositions());
+                if (part.getNextStore() == 0) {
+                    return readArchives(step + 1);
+                }
+                cursor.setNextStore(part.getNextStore());
+                return CompletableFuture.completedFuture(true);
+            });
+        }
+
+        /** One shard's merged position is enough, because it is at least the position that every shard has merged. */
+        private CompletableFuture<List<Integer>> listLaggingStores() {
+            Page.Builder page = Page.newBuilder()
+                    .setAfter(cursor.getFirstStore() - 1)
+                    .setLimit(cursor.getLastStore() - cursor.getFirstStore() + 1);
+            return ledger.query(
+                            context.id().group(),
+                            LedgerQuery.newBuilder().setListSessions(page).build(),
+                            allowsStale)
+                    .thenApply(result -> result.getSessionsList().stream()
+                            .filter(session -> session.getStore() <= cursor.getLastStore())
+                            .filter(session -> session.getMergedPosition() > cursor.getPosition(session.getStore()))
+                            .map(SessionView::getStore)
+                            .toList());
+        }
+
+        private void addEntries(ByteString json, int count) {
+            if (count > 0) {
+                entriesJson = entriesJson.isEmpty()
+                        ? json
+                        : entriesJson.concat(SEPARATOR).concat(json);
+                remainingCount -= count;
+            }
+        }
+
+        /** Joins the archive nodes' JSON without parsing it. */
+        private HttpResponse createResponse(boolean hasMore, @Nullable List<Integer> laggingStores) {
+            String text = cursor.formatCursor();
+            byte[] progress = Json.MAPPER.writeValueAsBytes(new Progress(hasMore ? text : null, text, laggingStores));
+            ByteString body = ENTRIES_START
+                    .concat(entriesJson)
+                    .concat(ENTRIES_END)
+                    .concat(ByteString.copyFrom(progress).substring(1));
+            return new HttpResponse(200, HttpResponse.JSON, body.toByteArray(), Map.of());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package com.valmere.escrow.hub.feed;
+
+import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.archive.async.Futures;
+import com.valmere.escrow.hub.outbox.ActionDocuments;
+import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.http.Problem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Reads the feed's entries that originate at the hub: imports, adjustments and compensations. */
+record HubEntries(LedgerClient ledger) {
+    record Entry(String id, String type, String recordedAt, Object data) {}
+
+    record ImportData(String subject, int rowCount, long totalQuantity) {}
+
+    record AdjustmentData(String sku, long quantity, String reason, String idempotencyKey) {}
+
+    record Result(List<Entry> entries, boolean hasMore) {}
+
+    /** Returns up to {@code limit} entries, shard by shard, and moves {@code cursor} past them. */
+    CompletableFuture<Result> readEntries(FeedCursor cursor, int limit, boolean allowsStale) {
+        return Futures.awaitAll(IntStream.rangeClosed(1, cursor.getShardCount())
+                        .mapToObj(shard ->
+                                ledger.query(shard, createQuery(cursor.getEntryId(shard), limit), allowsStale)))
+                .thenApply(results -> {
+                    if (!allowsStale) {
+                        checkContinuity(cursor, results);
+                    }
+                    return takeEntries(cursor, results, limit);
+                });
+    }
+
+    /** Starts with the last entry read, so that the answer shows whether the shard still has it. */
+    private static LedgerQuery createQuery(long lastId, int limit) {
+        return LedgerQuery.newBuilder()
+                .setListFeed(Page.newBuilder().setAfter(Math.max(0, lastId - 1)).setLimit(limit + 1))
+                .build();
+    }
+
+    private static void checkContinuity(FeedCursor cursor, List<QueryResult> results) {
+        List<Integer> restoredShards = IntStream.rangeClosed(1, results.size())
+                .filter(shard -> !continuesCursor(cursor, shard, results.get(shard - 1)))
+                .boxed()
+                .toList();
+        if (!restoredShards.isEmpty()) {
+            restoredShards.forEach(shard -> cursor.setLastRead(shard, FeedEntry.getDefaultInstance()));
+            throw new Problem(
+                            409,
+                            "ledger_restored",
+                            "the hubs were restored from a backup that lacks entries which this cursor has read; cursor reads the hub entries of those shards again")
+                    .addMember("cursor", cursor.formatCursor());
+        }
+    }
+
+    private static boolean continuesCursor(FeedCursor cursor, int shard, QueryResult result) {
+        return cursor.getEntryId(shard) == 0
+                || (result.getFeedEntriesCount() > 0 && cursor.isLastRead(shard, result.getFeedEntries(0)));
+    }
+
+    private static Result takeEntries(FeedCursor cursor, List<QueryResult> results, int limit) {
+        List<Entry> entries = new ArrayList<>();
+        boolean hasMore = false;
+        for (int shard = 1; shard <= results.size(); shard++) {
+            QueryResult result = results.get(shard - 1);
+            // A stale replica may not have reached the cursor.
+            if (!continuesCursor(cursor, shard, result)) {
+                continue;
+            }
+            hasMore |= result.hasNext();
+            for (FeedEntry entry : result.getFeedEntriesList()) {
+                if (entry.getId() <= cursor.getEntryId(shard)) {
+                    continue;
+                }
+                if (entries.size() == limit) {
+                    return new Result(entries, true);
+                }
+                entries.add(describeEntry(entry));
+                cursor.setLastRead(shard, entry);
+            }
+        }
+        return new Result(entries, hasMore);
+    }
+
+    private static Entry describeEntry(FeedEntry entry) {
+        String id = "hub-" + entry.getId() + "-" + entry.getRecordedAtMs();
+        String time = ApiValues.formatTime(entry.getRecordedAtMs());
+        return switch (entry.getKindCase()) {
+            case APPLIED_IMPORT -> new Entry(id, "import", time, describeImport(entry.getAppliedImport()));
+            case ADJUSTMENT -> new Entry(id, "adjustment", time, describeAdjustment(entry.getAdjustment()));
+            case COMPENSATION ->
+                new Entry(id, "compensation", time, ActionDocuments.describeCompensation(entry.getCompensation()));
+            case KIND_NOT_SET ->
+                throw new IllegalStateException("feed entry " + entry.getId() + " has an unknown kind");
+        };
+    }
+
+    private static ImportData describeImport(FeedEntry.AppliedImport applied) {
+        return new ImportData(
+                ApiValues.formatEnum(applied.getSubject(), "SUBJECT_"),
+                applied.getRowCount(),
+                applied.getTotalQuantity());
+    }
+
+    private static AdjustmentData describeAdjustment(Adjustment adjustment) {
+        return new AdjustmentData(
+                adjustment.getSku(), adjustment.getQuantity(), adjustment.getReason(), adjustment.getIdempotencyKey());
+    }
+}
