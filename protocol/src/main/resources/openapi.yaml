@@ -742,7 +742,7 @@ paths:
             schema:
               type: object
               properties:
-                force: {type: boolean, description: Do not wait for the store. Sales that it has not reported are lost.}
+                force: {type: boolean, description: Do not wait for the store. Its unreported sales are merged only if it reconnects.}
       responses:
         '200': {$ref: '#/components/responses/StoreProgress'}
         '202':
@@ -901,7 +901,9 @@ paths:
       tags: [hub]
       operationId: rebuildStore
       summary: End the session of a store that lost all its disks, so that newly formatted nodes can take its place
-      description: Needs the admin token and all three hubs. Safe to repeat until the new nodes connect.
+      description: >-
+        Needs the admin token and all three hubs. Safe to repeat until the new nodes connect. For a retired store, it
+        only ends the history.
       parameters:
         - $ref: '#/components/parameters/Store'
       responses:

@@ -77,16 +77,39 @@ class RebuildTest extends ChainFixture {
     @Test
     void rebuildCompensatesAnArchivedSaleOfStockThatWasWrittenOff() throws IOException {
         SimulatedNetwork.Cut filter = blockReports();
-        client.await(new Request(
-                HUB_NODES,
-                "POST",
-                "/v1/items/apple/adjustments",
-                Map.of("Idempotency-Key", "fire"),
-                Map.of("quantity", -9_000, "reason", "fire")));
+        writeOffAllStock();
         sellItems(1, 5);
         simulator.runFor(3_000);
 
         rebuildStores(List.of(1), filter::heal);
+
+        assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
+                .containsExactly("5");
+        assertThat(getSold()).isEqualTo(5);
+        assertCleanAudit();
+    }
+
+    @Test
+    void theAuditPassesOnceTheHistoryOfARetiredStoreIsEnded() {
+        blockUploads();
+        sellItems(1, 5);
+        simulator.runFor(3_000);
+
+        retireLostStore();
+
+        runAudit("?book_gaps=1");
+        assertThat(getSold()).isEqualTo(5);
+        assertCleanAudit();
+    }
+
+    @Test
+    void endingTheHistoryOfARetiredStoreCompensatesItsUnreportedOverrun() {
+        blockReports();
+        writeOffAllStock();
+        sellItems(1, 5);
+        simulator.runFor(3_000);
+
+        retireLostStore();
 
         assertThat(callHub("GET", "/v1/compensations", null).findValuesAsString("quantity"))
                 .containsExactly("5");
@@ -232,6 +255,23 @@ class RebuildTest extends ChainFixture {
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(callHub("GET", "/v1/stores", null).findValuesAsString("mode"))
                 .containsOnly("connected");
+    }
+
+    private void retireLostStore() {
+        destroyStore(1);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+        callHub("POST", "/v1/stores/1/rebuild", null);
+        callHub("POST", "/v1/stores/1/rebuild", null);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private void writeOffAllStock() {
+        client.await(new Request(
+                HUB_NODES,
+                "POST",
+                "/v1/items/apple/adjustments",
+                Map.of("Idempotency-Key", "fire"),
+                Map.of("quantity", -9_000, "reason", "fire")));
     }
 
     private void destroyStore(int store) {

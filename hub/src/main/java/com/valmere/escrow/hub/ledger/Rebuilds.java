@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Restarts the session of a store that lost all its disks, and remembers the gap that this leaves in its history.
  *
  * <p>The session jumps to a position and an epoch that the lost store never reached, and holds nothing. So no old
- * report or directive applies to the new store, and no slice is granted twice.
+ * report or directive applies to the new store, and no slice is granted twice. A retired store gets no new nodes: its
+ * rebuild only ends its history, so that an audit no longer waits for the part that is lost.
  */
 final class Rebuilds {
     private final Sessions sessions;
@@ -51,7 +52,7 @@ final class Rebuilds {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (session.isLive()
-                || session.isRetiring()
+                || session.isRetiring() != session.isRetired()
                 || report.getStartPosition() != session.getCursor()
                 || report.getEndPosition() != seed.getPosition()
                 || seed.getEpoch() <= session.getEpoch()) {

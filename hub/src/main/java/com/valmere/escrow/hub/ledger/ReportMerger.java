@@ -83,6 +83,10 @@ record ReportMerger(
         }
         sessionCommands.restartSession(session, epoch);
         stageOverdrafts(session, reports);
+        if (session.isRetired()) {
+            // No new store will send the report that opens the claims.
+            mergeStagedReports(session, Report.newBuilder().setEpoch(epoch).build());
+        }
         return defect;
     }
 

@@ -71,8 +71,9 @@ public final class StoreRebuilder {
         return ledger.query(shard, query, false).thenApply(result -> {
             if (result.getSessionsCount() == 0
                     || result.getSessions(0).getStore() != store
-                    || result.getSessions(0).getIsRetiring()) {
-                throw new Problem(404, "unknown_store", "there is no open store " + store);
+                    || result.getSessions(0).getIsRetiring()
+                            != result.getSessions(0).getIsRetired()) {
+                throw new Problem(404, "unknown_store", "there is no open or retired store " + store);
             }
             if (result.getSessions(0).getMode() != SessionMode.SESSION_MODE_PARTITIONED) {
                 throw new Problem(409, "store_connected", "store " + store + " is still connected to shard " + shard);
