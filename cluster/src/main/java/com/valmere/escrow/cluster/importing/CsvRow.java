@@ -22,6 +22,7 @@ record CsvRow(CsvHeader header, CsvRecord record) {
 
     private static final Pattern GROUPED_NUMBER =
             Pattern.compile("[1-9]\\d{0,2}([.,'’ \\u00A0\\u202F])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
+    private static final Pattern EXPONENT_NUMBER = Pattern.compile("\\d([.,]\\d{1,30})?[eE][+-]?\\d{1,3}");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("\\d{1,30}([.,]\\d{1,30})?|[.,]\\d{1,30}");
 
     long getLineNumber() {
@@ -130,8 +131,13 @@ record CsvRow(CsvHeader header, CsvRecord record) {
                     "is ambiguous: the mark may separate thousands or decimals. Save numbers without thousands"
                             + " separators, and with other than three decimals.");
         }
-        if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
-            throw createError(column, "is in scientific notation, which may have lost digits. Save plain digits.");
+        if (EXPONENT_NUMBER.matcher(text).matches()) {
+            BigDecimal value = new BigDecimal(text.replace(',', '.'));
+            // A negative scale means that the text does not state the digits down to the units.
+            if (value.scale() < 0) {
+                throw createError(column, "is in scientific notation, which may have lost digits. Save plain digits.");
+            }
+            return value;
         }
         String ungrouped = GROUPED_NUMBER.matcher(text).matches()
                 ? text.replace(text.replaceAll("\\d", "").substring(0, 1), "")

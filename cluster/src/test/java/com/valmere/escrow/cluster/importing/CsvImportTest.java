@@ -134,6 +134,15 @@ class CsvImportTest {
     }
 
     @Test
+    void readsAnExponentThatStatesEveryDigit() throws IOException {
+        assertThat(readRows(Subject.DEMAND, "store,sku,units_per_day\n1,A,2.5E-01\n2,A,5e-03\n3,A,1.234E+03\n"))
+                .containsExactly(
+                        "{\"store\":1,\"sku\":\"A\",\"units_per_day\":0.25}",
+                        "{\"store\":2,\"sku\":\"A\",\"units_per_day\":0.005}",
+                        "{\"store\":3,\"sku\":\"A\",\"units_per_day\":1234.0}");
+    }
+
+    @Test
     void readsThreeDecimalsOfDemandOnlyWhereThePeriodIsTheDecimalMark() throws IOException {
         assertThat(readRows(Subject.DEMAND, "store,sku,units_per_day\n1,A,1.250\n"))
                 .containsExactly("{\"store\":1,\"sku\":\"A\",\"units_per_day\":1.25}");
