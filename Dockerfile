@@ -6,7 +6,7 @@ RUN /source/bin/mvn -q -Dquick -Dmaven.test.skip -pl cli -am package \
     && tar -xzf /source/cli/target/escrow-*.tar.gz --strip-components=1 -C /opt/escrow
 
 FROM eclipse-temurin:25-jre
-RUN useradd --system --create-home --home-dir /var/lib/escrow escrow
+RUN useradd --uid 10001 --create-home --home-dir /var/lib/escrow escrow
 COPY --from=build /opt/escrow /opt/escrow
 USER escrow
 WORKDIR /var/lib/escrow
