@@ -18,8 +18,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "audit",
         description = {
-            "Recomputes every balance from the archived history, and compares it with each hub. With --dir, also"
-                    + " compares each store's slices with the hubs' record.",
+            "Recomputes every balance from the archived history, and compares it with each hub.",
+            "With --dir, it also compares each store's slices with the hubs' record.",
             "Exits 1 on a difference, or if a hub cannot be audited. The chain may keep selling; the slices of a store"
                     + " that is selling, cut off or stopped are skipped, and the store is named."
         },
@@ -61,8 +61,9 @@ final class AuditCommand extends BaseCommand {
             case PASSED -> {}
             case DIFFERENT -> throw new CommandException("the audit found differences.");
             case INCOMPLETE ->
-                throw new CommandException("the audit found no difference, but is incomplete. Start the stopped hub"
-                        + " nodes, reconnect the stores that it names, and run it again.");
+                throw new CommandException(
+                        "the audit found no difference, but is incomplete. Start the stopped hub"
+                                + " nodes, reconnect the stores that it names, and run it again. A destroyed store needs 'escrow store rebuild' or 'escrow store retire --lost'.");
         }
     }
 

@@ -53,11 +53,12 @@ final class ClusterStatusCommand extends BaseCommand {
     }
 
     private void printTable(List<NodeStatus> nodes, List<Cut> cuts) {
+        boolean isLocalCluster = LocalCluster.isLocalCluster(directory.path);
         getOutput().printf(ROW_FORMAT, "NODE", "PID", "STATE", "MODE", "URL");
         for (NodeStatus node : nodes) {
             String pid = Objects.toString(node.pid(), "-");
             String mode = Objects.toString(node.mode(), "-");
-            getOutput().printf(ROW_FORMAT, node.id(), pid, describeState(node), mode, node.url());
+            getOutput().printf(ROW_FORMAT, node.id(), pid, describeState(node, isLocalCluster), mode, node.url());
         }
         for (Cut cut : cuts) {
             String peers = cut.peers().isEmpty() ? "all" : cut.peers().toString();
@@ -66,10 +67,11 @@ final class ClusterStatusCommand extends BaseCommand {
         }
     }
 
-    private static String describeState(NodeStatus node) {
+    private static String describeState(NodeStatus node, boolean isLocalCluster) {
         if (node.isResponding()) {
             return node.isLeader() ? "leader" : "follower";
         }
-        return node.pid() == null ? "stopped" : "unavailable";
+        // The process table says nothing about a node on another host.
+        return isLocalCluster && node.pid() == null ? "stopped" : "unavailable";
     }
 }

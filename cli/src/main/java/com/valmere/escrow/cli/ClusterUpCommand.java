@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
         },
         footer = {
             "  escrow cluster up --dir /tmp/chain",
-            "  escrow cluster up --dir /tmp/large --stores 12 --base-port 9000 --wan-rtt-ms 20"
+            "  escrow cluster up --dir /tmp/wide --stores 12 --wan-rtt-ms 20"
         })
 final class ClusterUpCommand extends BaseCommand {
     static final int DEFAULT_BASE_PORT = 7_100;

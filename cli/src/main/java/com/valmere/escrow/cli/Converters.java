@@ -1,6 +1,7 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.NodeId;
 import java.net.URI;
@@ -62,6 +63,13 @@ public final class Converters {
         @Override
         public Integer convert(String text) {
             return parseInteger(text, 1, ChainSettings.MAX_SHARD_COUNT);
+        }
+    }
+
+    static final class RetentionDays implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return parseInteger(text, AuditEndpoint.MIN_RETENTION_DAYS, AuditEndpoint.MAX_RETENTION_DAYS);
         }
     }
 

@@ -1,6 +1,5 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.config.CredentialRotation;
 import com.valmere.escrow.cluster.config.NodePlacement;
@@ -68,7 +67,7 @@ final class CredentialsCommand {
             try {
                 executeWith(new CredentialRotation(directory.getDirectory()));
             } catch (IllegalArgumentException e) {
-                throw new CommandException(String.valueOf(e.getMessage()), e);
+                throw new InvalidArgumentException(String.valueOf(e.getMessage()));
             }
         }
 

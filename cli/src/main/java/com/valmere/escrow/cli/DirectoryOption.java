@@ -1,6 +1,5 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
@@ -9,6 +8,7 @@ import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -34,14 +34,25 @@ final class DirectoryOption {
         return getDirectory().readDeployment();
     }
 
-    /** Returns the placements of {@code ids}, and fails on an id that the cluster does not have. */
-    List<NodePlacement> requireNodes(List<NodeId> ids) throws IOException {
-        Deployment deployment = readDeployment();
-        try {
-            return ids.stream().map(deployment::getNode).toList();
-        } catch (IllegalArgumentException e) {
-            throw new CommandException(
-                    e.getMessage() + ". 'escrow cluster status --dir " + path + "' lists the nodes.", e);
+    /** Throws an {@link InvalidArgumentException} for an id that the cluster does not have. */
+    void requireNodes(List<NodeId> ids) throws IOException {
+        requireKnown(
+                "node",
+                ids,
+                readDeployment().nodes().stream().map(NodePlacement::id).toList());
+    }
+
+    /** Throws an {@link InvalidArgumentException} for a store that the cluster does not have. */
+    void requireStores(Collection<Integer> stores) throws IOException {
+        requireKnown("store", stores, readDeployment().getStores());
+    }
+
+    private <T> void requireKnown(String kind, Collection<T> names, Collection<T> knownNames) {
+        for (T name : names) {
+            if (!knownNames.contains(name)) {
+                throw new InvalidArgumentException("the cluster in " + path + " has no " + kind + " " + name
+                        + ". 'escrow cluster status --dir " + path + "' lists its nodes.");
+            }
         }
     }
 }

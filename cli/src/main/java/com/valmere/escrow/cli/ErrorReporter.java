@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.FileSystemException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -43,12 +43,13 @@ final class ErrorReporter {
             case CommandException _ -> errors.println("escrow: " + failure.getMessage());
             case NoSuchFileException missing -> errors.println("escrow: " + missing.getFile() + " does not exist");
             case AccessDeniedException denied -> errors.println("escrow: permission denied: " + denied.getFile());
-            case FileSystemException _ -> errors.println("escrow: " + failure);
+            case FileAlreadyExistsException existing ->
+                errors.println("escrow: " + existing.getFile() + " exists, and is not a directory");
             case IOException _ ->
                 errors.println("escrow: " + Objects.requireNonNullElse(failure.getMessage(), failure));
             default -> failure.printStackTrace(errors);
         }
         errors.flush();
-        return ExitCode.SOFTWARE;
+        return failure instanceof InvalidArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
     }
 }

@@ -41,6 +41,9 @@ final class ExportCommand extends BaseCommand {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw createUsageError(file + " exists, and is not a regular file.");
         }
+        if (!Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+            throw createUsageError("The directory of " + file + " does not exist.");
+        }
         HubClient hubs = hubOptions.createClient();
         Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
         try {

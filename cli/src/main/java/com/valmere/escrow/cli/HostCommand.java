@@ -1,13 +1,17 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.api.Readiness;
+import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.config.HostExport;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.process.NodeProcesses;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,10 +25,11 @@ import picocli.CommandLine.Option;
             HostCommand.Format.class,
             HostCommand.Trust.class,
             HostCommand.Start.class,
+            HostCommand.Wait.class,
             HostCommand.Stop.class
         },
         footer = {
-            "  escrow host export --dir chain --host node1 --to node1-files",
+            "  escrow host export --dir chain --to files",
             "  escrow host format --dir /var/lib/escrow --host node1",
             "  escrow host start --dir /var/lib/escrow --host node1"
         })
@@ -33,11 +38,25 @@ final class HostCommand {
 
     static String describeInstallation(Path directory) {
         return """
-                For each host:
-                  escrow host export --dir %s --host HOST --to FILES   # then copy FILES to DIR on the host
+                Next, as in docs/operations.md:
+                  escrow host export --dir %s --to FILES   # then copy FILES/HOST to DIR on each new host
                   escrow host format --dir DIR --host HOST   # on the host, only for nodes that never ran
                   escrow host start --dir DIR --host HOST    # or run 'escrow node' under systemd\
                 """.formatted(directory);
+    }
+
+    private static List<NodePlacement> requireHost(Deployment deployment, String host) {
+        List<NodePlacement> nodes = deployment.groupNodesByHost().get(host);
+        if (nodes == null) {
+            throw new InvalidArgumentException("the deployment has no host " + host + ". Give the name as 'init' or"
+                    + " 'store add' was given it, such as "
+                    + deployment.nodes().getLast().advertisedHost() + ".");
+        }
+        return nodes;
+    }
+
+    private static String joinIds(List<NodePlacement> nodes) {
+        return nodes.stream().map(node -> node.id().toString()).collect(Collectors.joining(", "));
     }
 
     abstract static class HostSubcommand extends BaseCommand {
@@ -54,15 +73,20 @@ final class HostCommand {
 
         @Override
         final void execute() throws IOException {
-            List<NodePlacement> nodes = directory.readDeployment().nodes().stream()
-                    .filter(node -> node.advertisedHost().equals(host))
-                    .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node.id()))
-                    .toList();
-            if (nodes.size() < Math.max(1, selectedNodes.size())) {
-                throw new CommandException("the host " + host + " has no such node. 'escrow cluster status --dir "
-                        + directory.path + "' lists the nodes with their hosts.");
+            List<NodePlacement> nodes = requireHost(directory.readDeployment(), host);
+            for (NodeId id : selectedNodes) {
+                if (nodes.stream().noneMatch(node -> node.id().equals(id))) {
+                    throw new InvalidArgumentException(
+                            "the host " + host + " has no node " + id + ". It has " + joinIds(nodes) + ".");
+                }
             }
-            handleNodes(nodes);
+            handleNodes(nodes.stream()
+                    .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node.id()))
+                    .toList());
+        }
+
+        final void printResult(String state, List<NodePlacement> nodes) {
+            getOutput().println(state + ": " + joinIds(nodes) + ".");
         }
 
         final NodeProcesses openProcesses() throws IOException {
@@ -83,16 +107,35 @@ final class HostCommand {
 
     @Command(
             name = "export",
-            description = "Copies the files that the host needs: no token, and no key of another host.",
-            footer = "  escrow host export --dir chain --host node1 --to node1-files")
-    static final class Export extends HostSubcommand {
+            description = {
+                "Copies the files that a host needs: no token, and no key of another host.",
+                "Without --host, it writes a subdirectory for every host."
+            },
+            footer = {
+                "  escrow host export --dir chain --to files",
+                "  escrow host export --dir chain --host node1 --to node1-files"
+            })
+    static final class Export extends BaseCommand {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Option(names = "--host", paramLabel = "HOST", description = "Only this host, as 'init' was given it.")
+        private @Nullable String host;
+
         @Option(names = "--to", paramLabel = "DIR", required = true, description = "The directory to write.")
         private Path outputDirectory;
 
         @Override
-        void handleNodes(List<NodePlacement> nodes) throws IOException {
-            HostExport.exportNodes(directory.getDirectory(), nodes, outputDirectory);
-            getOutput().printf("Wrote the files of %d nodes to %s.%n", nodes.size(), outputDirectory);
+        void execute() throws IOException {
+            Deployment deployment = directory.readDeployment();
+            HostExport export = new HostExport(directory.getDirectory(), deployment);
+            if (host == null) {
+                export.exportAllHosts(outputDirectory);
+                getOutput().printf("Wrote the files of each host to %s.%n", outputDirectory.resolve("HOST"));
+            } else {
+                export.exportHost(requireHost(deployment, host), outputDirectory);
+                getOutput().printf("Wrote the files of %s to %s.%n", host, outputDirectory);
+            }
         }
     }
 
@@ -107,7 +150,7 @@ final class HostCommand {
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().formatNodes(nodes);
-            getOutput().printf("Formatted %d nodes.%n", nodes.size());
+            printResult("Formatted", nodes);
         }
     }
 
@@ -123,7 +166,7 @@ final class HostCommand {
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().trustNodes(nodes);
-            getOutput().printf("%d nodes may vote with their data.%n", nodes.size());
+            printResult("May vote", nodes);
         }
     }
 
@@ -135,7 +178,24 @@ final class HostCommand {
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().startNodes(nodes);
-            getOutput().printf("%d nodes are running.%n", nodes.size());
+            printResult("Running", nodes);
+        }
+    }
+
+    @Command(
+            name = "wait",
+            description =
+                    "Returns when each node of the host has caught up with its group, and exits 1 after the timeout.",
+            footer = "  escrow host wait --dir /var/lib/escrow --host node1")
+    static final class Wait extends HostSubcommand {
+        @Option(names = "--timeout-s", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+        private long timeoutSeconds = 600;
+
+        @Override
+        void handleNodes(List<NodePlacement> nodes) throws IOException {
+            Readiness.waitUntilReady(
+                    nodes, directory.getDirectory().getAuthorityCertificatesFile(), Duration.ofSeconds(timeoutSeconds));
+            printResult("Ready", nodes);
         }
     }
 
@@ -147,7 +207,7 @@ final class HostCommand {
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().stopNodes(nodes);
-            getOutput().printf("%d nodes are stopped.%n", nodes.size());
+            printResult("Stopped", nodes);
         }
     }
 }

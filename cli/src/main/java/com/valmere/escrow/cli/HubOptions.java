@@ -55,6 +55,7 @@ final class HubOptions {
         if (directory != null) {
             return new DeploymentClient(new DeploymentDirectory(directory)).createHubClient();
         }
+        urls.forEach(this::requireEncryption);
         return new HubClient(new ApiClient(
                 authorityFile == null ? HttpClients.createDefault() : HttpClients.createTrusting(authorityFile),
                 urls,
@@ -64,6 +65,15 @@ final class HubOptions {
     @Nullable
     Path getDirectory() {
         return directory;
+    }
+
+    /** A node serves plain HTTP only on loopback. */
+    private void requireEncryption(URI url) {
+        if (url.getScheme().equals("http") && !url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]")) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--url " + url + " would send the token unencrypted. Use https, with --ca-file.");
+        }
     }
 
     private String readToken() throws IOException {

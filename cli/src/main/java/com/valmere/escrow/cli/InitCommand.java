@@ -3,7 +3,6 @@ package com.valmere.escrow.cli;
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.config.HostLayout;
-import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
@@ -13,6 +12,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "init",
+        customSynopsis = "escrow init --dir=DIR --hosts=HOST,... [OPTION...]",
         description = {
             "Writes the configuration and credentials of a chain on a list of hosts.",
             "Each hub gets a third of the hub hosts, in order. Each store gets the next three store hosts, and the"
@@ -32,9 +32,10 @@ final class InitCommand extends BaseCommand {
 
     @Option(
             names = {"--hosts", "--store-hosts"},
-            paramLabel = "HOST",
+            paramLabel = "HOST,...",
             split = ",",
             arity = "1..*",
+            hideParamSyntax = true,
             required = true,
             converter = Converters.HostName.class,
             description = "The names or IP addresses of the stores' machines.")
@@ -42,9 +43,10 @@ final class InitCommand extends BaseCommand {
 
     @Option(
             names = "--hub-hosts",
-            paramLabel = "HOST",
+            paramLabel = "HOST,...",
             split = ",",
             arity = "1..*",
+            hideParamSyntax = true,
             converter = Converters.HostName.class,
             description = "The hubs' machines. Default: the stores' machines.")
     private List<String> hubHosts = List.of();
@@ -73,14 +75,10 @@ final class InitCommand extends BaseCommand {
             getErrorOutput()
                     .println("escrow: warning: with fewer than 3 hosts, losing one can lose acknowledged sales");
         }
-        long hostCount = deployment.nodes().stream()
-                .map(NodePlacement::advertisedHost)
-                .distinct()
-                .count();
         getOutput()
                 .printf(
                         "Wrote %d nodes on %d hosts to %s. Keep its secrets.json private.%n",
-                        deployment.nodes().size(), hostCount, directory.path);
+                        deployment.nodes().size(), deployment.groupNodesByHost().size(), directory.path);
         getOutput().println(HostCommand.describeInstallation(directory.path));
     }
 }

@@ -1,7 +1,5 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.proxy.LinkEnd;
 import com.valmere.escrow.runtime.NodeId;
@@ -53,21 +51,16 @@ final class LinkTarget {
             directory.requireNodes(List.of(node));
             if (node.role() != NodeId.Role.STORE
                     || !directory.openCluster().getNetwork().hasStoreProxies()) {
-                throw new CommandException("--node needs a store node, and a cluster started with --store-proxies.");
+                throw new InvalidArgumentException(
+                        "--node needs a store node, and a cluster started with --store-proxies.");
             }
             return Set.of(LinkEnd.ofNode(node));
         }
-        Deployment deployment = directory.readDeployment();
         if (storeList != null) {
-            Set<Integer> stores = Set.copyOf(deployment.getStores());
-            for (int store : storeList.stores()) {
-                if (!stores.contains(store)) {
-                    throw new CommandException("the cluster in " + directory.path + " has no store " + store + ".");
-                }
-            }
+            directory.requireStores(storeList.stores());
             return storeList.stores().stream().map(LinkEnd::ofStore).collect(Collectors.toSet());
         }
-        return deployment.nodes().stream()
+        return directory.readDeployment().nodes().stream()
                 .filter(placement -> region == null || placement.region() == region)
                 .map(NodePlacement::id)
                 .map(LinkEnd::ofSite)

@@ -1,6 +1,5 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.node.NodeCommandLine;
 import com.valmere.escrow.cluster.process.ProcessImage;
@@ -28,11 +27,13 @@ final class NodeCommand extends BaseCommand {
 
     @Override
     void execute() throws IOException {
-        Path configFile = new DeploymentDirectory(directory.path.toRealPath()).getConfigFile(node);
+        Path configFile = directory.getDirectory().getConfigFile(node);
         if (!Files.exists(configFile)) {
-            throw new CommandException(configFile + " does not exist. Copy the output of 'escrow host export' here.");
+            throw new InvalidArgumentException(directory.path + " has no node " + node + ": " + configFile
+                    + " does not exist. Check the id, or copy the output of 'escrow host export' there.");
         }
         // The node needs the JVM options of its role, and must keep the pid that its supervisor signals.
-        ProcessImage.replaceWith(NodeCommandLine.buildCommand(node.role(), configFile));
+        ProcessImage.replaceWith(NodeCommandLine.buildCommand(
+                node.role(), new DeploymentDirectory(directory.path.toRealPath()).getConfigFile(node)));
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cluster.audit.Audit;
+import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +22,8 @@ final class PruneCommand extends BaseCommand {
             names = "--retention-days",
             paramLabel = "DAYS",
             required = true,
-            description = "The history to keep: at least 7 days.")
+            converter = Converters.RetentionDays.class,
+            description = "The history to keep: at least " + AuditEndpoint.MIN_RETENTION_DAYS + " days.")
     private int retentionDays;
 
     @Override

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "store",
-        description = "Opens and closes stores while the chain sells.",
+        description = "Opens, closes and rebuilds stores while the chain sells.",
         subcommands = {StoreCommand.Add.class, StoreCommand.Retire.class, StoreRebuildCommand.class},
         footer = {"  escrow store add --dir /tmp/chain --region 2", "  escrow store retire --dir /tmp/chain --store 4"})
 final class StoreCommand {
@@ -150,9 +150,14 @@ final class StoreCommand {
 
         @Option(
                 names = "--force",
-                description =
-                        "Do not wait for the store. The sales that it has not reported are merged only if it connects again.")
+                description = "Do not wait for the store. Its unreported sales are merged only if it reconnects.")
         private boolean isForced;
+
+        @Option(
+                names = "--lost",
+                description = "As --force, for a store that will never reconnect: also end its history, which audits"
+                        + " would otherwise wait for. All three hubs must run.")
+        private boolean isLost;
 
         @Option(
                 names = "--timeout-s",
@@ -165,16 +170,31 @@ final class StoreCommand {
         void execute() throws IOException {
             try (DeploymentClient client = directory.openClient()) {
                 HubClient hubs = client.createHubClient();
+                // After an earlier run, only the hubs know the store.
+                if (hubs.listStores().stream().noneMatch(known -> known.store() == store)) {
+                    throw new InvalidArgumentException("the chain has no store " + store + ".");
+                }
                 Duration timeout = Duration.ofMillis((long) (timeoutSeconds * 1_000));
+                boolean skipsStore = isForced || isLost;
                 if (!Polling.waitUntil(
-                        timeout, () -> hubs.retireStore(store, isForced) && (isForced || isArchived(hubs)))) {
+                        timeout, () -> hubs.retireStore(store, skipsStore) && (skipsStore || isArchived(hubs)))) {
                     throw new CommandException("store " + store + " is closing, but has not yet returned its slices and"
                             + " history; its mode is " + hubs.getStore(store).mode() + ". Repeat this command when it"
-                            + " is connected, or add --force if it is lost for good.");
+                            + " is connected, or see --force and --lost.");
                 }
                 removeNodes(client.getDeployment());
                 getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
+                if (isLost) {
+                    endHistory(hubs);
+                } else if (isForced) {
+                    getOutput().println("If it will never reconnect, repeat this command with --lost.");
+                }
             }
+        }
+
+        private void endHistory(HubClient hubs) {
+            getOutput().println(StoreRebuildCommand.describeHistory(hubs.rebuildStore(store)));
+            StoreRebuildCommand.bookGaps(hubs, getOutput());
         }
 
         private boolean isArchived(HubClient hubs) {

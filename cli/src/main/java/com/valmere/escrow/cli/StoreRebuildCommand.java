@@ -9,6 +9,7 @@ import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.process.NodeProcesses;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -44,6 +45,7 @@ final class StoreRebuildCommand extends BaseCommand {
 
     @Override
     void execute() throws IOException {
+        directory.requireStores(stores.stores());
         try (DeploymentClient client = directory.openClient()) {
             List<NodePlacement> nodes = listLostNodes(client);
             LocalCluster cluster = LocalCluster.isLocalCluster(directory.path) ? directory.openCluster() : null;
@@ -53,22 +55,17 @@ final class StoreRebuildCommand extends BaseCommand {
             }
             HubClient hubs = client.createHubClient();
             // No store starts before all are merged, because one's credits may cover another's debits.
-            stores.stores().forEach(store -> printGap(hubs.rebuildStore(store)));
+            stores.stores().forEach(store -> getOutput().println(describeHistory(hubs.rebuildStore(store))));
             if (cluster != null) {
                 startNewNodes(cluster, nodes);
             } else {
                 getOutput().println("Now run 'escrow host format' on the stores' hosts, and start their nodes.");
             }
-            if (!Audit.bookGaps(hubs)) {
-                getOutput().println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
-            }
+            bookGaps(hubs, getOutput());
         }
     }
 
     private List<NodePlacement> listLostNodes(DeploymentClient client) {
-        if (!client.getDeployment().getStores().containsAll(stores.stores())) {
-            throw new CommandException("the deployment lacks one of the stores " + stores.stores() + ".");
-        }
         List<NodePlacement> nodes = client.getDeployment().getNodes(NodeId.Role.STORE).stream()
                 .filter(node -> stores.stores().contains(node.id().group()))
                 .toList();
@@ -112,15 +109,16 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
-    private void printGap(HubClient.RebuiltStore rebuilt) {
-        getOutput()
-                .printf(
-                        "The hubs have the history of store %d through position %d, and its balances through %d.%n"
-                                + "It continues after position %d. Count its stock: sales after the balances' position are lost.%n",
-                        rebuilt.store(),
-                        rebuilt.archivedPosition(),
-                        rebuilt.mergedPosition(),
-                        rebuilt.restartPosition());
+    static void bookGaps(HubClient hubs, PrintWriter output) {
+        if (!Audit.bookGaps(hubs)) {
+            output.println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
+        }
+    }
+
+    static String describeHistory(HubClient.RebuiltStore rebuilt) {
+        return "The hubs have the history of store %d through position %d, and its balances through %d."
+                        .formatted(rebuilt.store(), rebuilt.archivedPosition(), rebuilt.mergedPosition())
+                + " Later sales are lost, so count its stock.";
     }
 
     private static boolean hasFiles(Path dataDirectory) throws IOException {

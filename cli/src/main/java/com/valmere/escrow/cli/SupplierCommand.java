@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
         },
         footer = {
             "  escrow supplier --port 7090 --record /tmp/charges.jsonl",
-            "  escrow cluster up --dir /tmp/chain --supplier-url http://127.0.0.1:7090/charges"
+            "  escrow cluster up --dir /tmp/chain \\",
+            "      --supplier-url http://127.0.0.1:7090/charges"
         })
 final class SupplierCommand extends BaseCommand {
     private static final int MAX_PORT = 65_535;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.cli.EscrowCommand;
 import com.valmere.escrow.cluster.local.LocalNetwork;
 import com.valmere.escrow.cluster.local.PortReservation;
+import com.valmere.escrow.systemtests.harness.CommandResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,6 +21,8 @@ import picocli.CommandLine;
 
 /** Help, exit codes and error messages. No test here starts a node. */
 class CommandErrorTest {
+    private static final int HELP_WIDTH = 80;
+
     @TempDir
     private Path directory;
 
@@ -31,6 +34,9 @@ class CommandErrorTest {
             Object[] arguments =
                     Stream.of((name + " --help").split(" ")).skip(1).toArray();
             assertThat(runEscrow(arguments).requireSuccess()).contains("Usage: " + name, "Examples:");
+            assertThat(command.getCommandSpec().usageMessage().footer())
+                    .as("the examples of %s, which the help would wrap", name)
+                    .allMatch(line -> line.length() < HELP_WIDTH);
         }
     }
 
@@ -52,13 +58,34 @@ class CommandErrorTest {
                     import prices --dir DIR prices.csv          | prices
                     import products products.csv                | Give either --dir or --url
                     init --dir DIR --hosts 127.0.0.1:80         | without a port
+                    audit --url http://hub.invalid:7100         | would send the token unencrypted
+                    prune --dir DIR --retention-days 3          | '3' is not a number from 7
+                    export products --dir DIR absent/stock.csv  | The directory of absent/stock.csv does not exist
                     """)
     void aUsageErrorExitsWithTwoAndChangesNothing(String commandLine, String expectedError) {
-        Object[] arguments = Stream.of(commandLine.split(" "))
-                .map(argument -> argument.equals("DIR") ? directory : argument)
-                .toArray();
-        assertThat(runEscrow(arguments).requireFailure(2)).contains(expectedError, "--help");
+        assertThat(runCommandLine(commandLine).requireFailure(2)).contains(expectedError, "--help");
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    node --dir DIR store-2-1                                | has no node store-2-1
+                    host list --dir DIR --host 127.0.0.2                    | has no host 127.0.0.2
+                    host stop --dir DIR --host 127.0.0.1 --node store-2-1   | has no node store-2-1
+                    store rebuild --dir DIR --stores 1-2                    | has no store 2
+                    credentials revoke-node --dir DIR store-2-1             | has no node store-2-1
+                    credentials revoke-store --dir DIR --store 2            | never had store 2
+                    """)
+    void anUnknownNameIsAUsageError(String commandLine, String expectedError) {
+        runCommandLine("init --dir DIR --stores 1 --shards 1 --hosts 127.0.0.1").requireSuccess();
+        assertThat(runCommandLine(commandLine).requireFailure(2)).contains(expectedError);
+    }
+
+    @Test
+    void aFileInPlaceOfTheDirectoryIsNamed() throws IOException {
+        Path file = Files.createFile(directory.resolve("file"));
+        assertThat(runEscrow("cluster", "up", "--dir", file).requireFailure(1))
+                .contains(file + " exists, and is not a directory");
     }
 
     @Test
@@ -90,10 +117,10 @@ class CommandErrorTest {
                             .requireFailure(1))
                     .contains("stopped", "escrow cluster up");
             assertThat(runEscrow("cluster", "heal", "--dir", directory, "--stores", 2)
-                            .requireFailure(1))
+                            .requireFailure(2))
                     .contains("has no store 2");
             assertThat(runEscrow("cluster", "stop", "--dir", directory, "store-2-1")
-                            .requireFailure(1))
+                            .requireFailure(2))
                     .contains("has no node store-2-1");
             assertThat(runEscrow("cluster", "up", "--dir", directory, "--shards", 3)
                             .requireFailure(1))
@@ -105,6 +132,12 @@ class CommandErrorTest {
                     .allMatch(node -> node.required("pid").isNull());
             runEscrow("cluster", "down", "--dir", directory).requireSuccess();
         }
+    }
+
+    private CommandResult runCommandLine(String commandLine) {
+        return runEscrow(Stream.of(commandLine.split(" "))
+                .map(argument -> argument.equals("DIR") ? directory : argument)
+                .toArray());
     }
 
     private static Stream<CommandLine> listCommands(CommandLine command) {

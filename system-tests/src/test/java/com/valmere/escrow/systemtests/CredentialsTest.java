@@ -72,7 +72,7 @@ class CredentialsTest {
 
         waitForStatus(chain, HUB_NODE, "GET", "/v1/stores", oldToken, 401);
         assertThat(readLog(chain, HUB_NODE)).doesNotContain(oldToken, newToken);
-        assertThat(chain.runCommand("credentials", "rotate-token", "till-999").requireFailure(1))
+        assertThat(chain.runCommand("credentials", "rotate-token", "till-999").requireFailure(2))
                 .contains("no token till-999");
     }
 

@@ -30,6 +30,14 @@ class DistributionTest {
     }
 
     @Test
+    void theMavenWrapperWorksWithItsOwnDirectoryOnThePath() {
+        Path scriptDirectory = Distribution.PROJECT_DIRECTORY.resolve("bin");
+        ProcessBuilder maven = new ProcessBuilder(scriptDirectory.resolve("mvn").toString(), "--version");
+        maven.environment().put("PATH", scriptDirectory + ":" + System.getenv("PATH"));
+        assertThat(runProcess(maven).requireSuccess()).contains("Apache Maven");
+    }
+
+    @Test
     void theLauncherWorksThroughASymbolicLink(@TempDir Path directory) throws IOException {
         Path link = Files.createSymbolicLink(
                 directory.resolve("escrow"), Distribution.getHome().resolve("bin", "escrow"));

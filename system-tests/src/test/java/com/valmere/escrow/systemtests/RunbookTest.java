@@ -1,115 +1,314 @@
 package com.valmere.escrow.systemtests;
 
-import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.cluster.supplier.StandInSupplier;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.systemtests.harness.ChainExtension;
-import com.valmere.escrow.systemtests.harness.Distribution;
+import com.valmere.escrow.systemtests.harness.ChainWaits;
+import com.valmere.escrow.systemtests.harness.CodeBlocks;
+import com.valmere.escrow.systemtests.harness.RunbookHosts;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
-/** The procedures of docs/operations.md, while tills sell. {@link FirewallCutTest} deploys on separate hosts. */
-@ExtendWith(ChainExtension.class)
+/**
+ * Runs the commands of docs/operations.md in order, on one deployment of {@link RunbookHosts}. {@link FirewallCutTest}
+ * deploys on hosts with their own networks, and with HTTPS.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RunbookTest {
-    private static final long STOCK = 1_000_000;
+    private static final List<String> HUB_HOSTS = List.of("hub1", "hub2", "hub3");
+    private static final List<String> STORE_1_HOSTS = List.of("s1a", "s1b", "s1c");
+    private static final List<String> STORE_2_HOSTS = List.of("s2a", "s2b", "s2c");
+    private static final List<String> INITIAL_HOSTS =
+            Stream.concat(HUB_HOSTS.stream(), STORE_1_HOSTS.stream()).toList();
 
-    @Test
-    void aStoreOpensSellsAndRetiresWithItsSalesMerged(TestChain chain) throws IOException {
-        String sku = chain.createItem(STOCK);
-        int store = chain.runCommand("store", "add", "--region", 2, "--json")
-                .parseJson()
-                .required("store")
-                .asInt();
-        try (DeploymentClient client = chain.getCluster().openClient()) {
-            Till till = new Till(client.createStoreClient(store), "1");
-            assertThat(till.getSlice(sku)).isPositive();
-            chain.getLinks().cutStores(List.of(store));
-            till.sellItem(sku, 7).requireSuccess();
-        }
-        assertThat(chain.runCommand("store", "retire", "--store", store, "--timeout-s", 0)
-                        .requireFailure(1))
-                .contains("has not yet returned its slices");
+    private static final int INIT_STEP = 2;
+    private static final int EXPORT_STEP = 3;
+    private static final int INSTALL_FILES_STEP = 5;
+    private static final int FORMAT_STEP = 6;
+    private static final int START_STEP = 7;
+    private static final int IMPORT_STEP = 8;
 
-        chain.getLinks().healStores(List.of(store));
-        chain.runCommand("store", "retire", "--store", store).requireSuccess();
-        HubClient hubs = chain.getHubs();
-        assertThat(hubs.getItem(sku).sold()).isEqualTo(7);
-        assertThat(hubs.streamOperations(store)).hasSize(1);
-        assertThat(hubs.api().getJson("/v1/items/" + sku + "/slices").path("slices"))
-                .noneMatch(slice -> slice.path("store").asInt() == store
-                        && slice.path("held").asLong() > 0);
-        assertThat(chain.runCommand("cluster", "status").requireSuccess()).doesNotContain("store-" + store);
-        assertThat(chain.runCommand("store", "add", "--store", store).requireFailure(1))
-                .contains("retired");
-        // An import waits for the connected stores, which the retired one must not remain.
-        chain.createAccount(100, 1);
-        assertThat(hubs.getStore(store).mode()).isEqualTo("partitioned");
-        chain.assertCleanAudit();
+    private static final String SKU = "milk";
+    private static final String SCARCE_SKU = "kettle";
+    private static final String ACCOUNT = "1001";
+
+    private StandInSupplier supplier;
+    private RunbookHosts hosts;
+    private DeploymentClient client;
+
+    @BeforeAll
+    void deployChain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        supplier = StandInSupplier.start(0, directory.resolve("charges.jsonl"), true);
+        hosts = new RunbookHosts(directory, supplier.getUrl());
+        Files.writeString(
+                directory.resolve("products.csv"),
+                "sku,name,unit,stock\nmilk,Milk,each,1000000\nkettle,Kettle,each,1000\n");
+        Files.writeString(directory.resolve("accounts.csv"), "account,points,home_store\n1001,500,1\n");
+
+        hosts.runAsOperator(readDeployStep(INIT_STEP));
+        client = new DeploymentClient(hosts.getOperatorDirectory());
+        installFiles(INITIAL_HOSTS);
+        formatAndStart(INITIAL_HOSTS);
+        waitForMode(1, "connected");
+        assertThat(hosts.runAsOperator(readDeployStep(IMPORT_STEP)))
+                .containsSubsequence("store-1-1", "connected", "2 rows of products", "1 row of accounts");
     }
 
-    /** The second replica of each group gets an empty disk, as a replaced machine does. */
+    @AfterAll
+    void stopChain() throws IOException {
+        hosts.close();
+        supplier.close();
+        client.close();
+    }
+
     @Test
-    void nodesRestartAndAreReplacedOneAtATime(TestChain chain) {
-        String sku = chain.createItem(STOCK);
+    @Order(1)
+    void hostsAreUpgradedAndReplacedWhileATillSells() throws IOException {
         int saleCount;
-        try (SalesLoad load = new SalesLoad(List.of(chain.createTill(1)), sku)) {
-            for (int replica = 1; replica <= NodeId.REPLICA_COUNT; replica++) {
-                List<NodeId> nodes = List.of(NodeId.ofStore(1, replica), NodeId.ofHub(replica, 1));
-                chain.runCommand("cluster", "stop", nodes.get(0), nodes.get(1)).requireSuccess();
-                load.waitForProgress();
-                if (replica == 2) {
-                    nodes.forEach(node -> TestChain.deleteDirectory(
-                            chain.getCluster().getDirectory().getDataDirectory(getPlacement(chain, node))));
-                }
-                chain.runCommand("cluster", "start", nodes.get(0), nodes.get(1)).requireSuccess();
-                nodes.forEach(node -> waitUntilReady(chain, node));
+        try (SalesLoad load = new SalesLoad(List.of(createTill(1)), SKU)) {
+            upgradeHosts(List.of("hub1", "s1a"), load);
+
+            List<String> replacedHosts = List.of("hub2", "s1b");
+            for (String host : replacedHosts) {
+                hosts.destroyHost(host);
             }
+            load.waitForProgress();
+            installFiles(replacedHosts);
+            String waitCommand = readRunbook("Replace a node").getFirst().strip();
+            assertThat(hosts.runOnHost("s1b", waitCommand + " --timeout-s 0").requireFailure(1))
+                    .contains("store-1-2 is not ready");
+            hosts.runOnHosts(replacedHosts, readDeployStep(START_STEP) + waitCommand);
+
+            upgradeHosts(List.of("hub3", "s1c"), load);
             saleCount = load.stopTills().size();
         }
-        chain.waitUntilMerged(1);
-        assertThat(chain.getHub(2).getItem(sku).sold()).isEqualTo(saleCount);
+        waitUntilMerged(1);
+        assertThat(client.createHubClient(2).getItem(SKU).sold()).isEqualTo(saleCount);
     }
 
-    /** What systemd relies on. */
     @Test
-    void aForegroundNodeKeepsItsPidAndExitsCleanlyOnSigterm(TestChain chain) throws IOException, InterruptedException {
-        NodeId node = NodeId.ofStore(2, 3);
-        chain.runCommand("cluster", "stop", node).requireSuccess();
-        assertThat(runEscrow("host", "format", "--dir", chain.getDirectory(), "--host", "127.0.0.1", "--node", node)
-                        .requireFailure(1))
-                .contains(node.toString());
-
-        Process process = Distribution.buildCommand("node", "--dir", chain.getDirectory(), node)
-                .redirectError(
-                        chain.getDirectory().resolve("logs", "foreground.log").toFile())
-                .start();
-        try {
-            waitUntilReady(chain, node);
-            assertThat(chain.getCluster().getStatuses(chain.getClient()))
-                    .anyMatch(status -> status.id().equals(node.toString())
-                            && Long.valueOf(process.pid()).equals(status.pid()));
-        } finally {
-            process.destroy();
+    @Order(2)
+    void certificatesAreRenewedWhileATillSells() {
+        long previousSoldCount = getHubs().getItem(SKU).sold();
+        String previousExpiry = readCertificateExpiry(NodeId.ofStore(1, 1));
+        int saleCount;
+        try (SalesLoad load = new SalesLoad(List.of(createTill(1)), SKU)) {
+            hosts.runAsOperator(CodeBlocks.readSection("docs/security.md", "Node certificates")
+                    .getFirst());
+            installFiles(INITIAL_HOSTS);
+            waitUntilAsserted(() ->
+                    assertThat(readCertificateExpiry(NodeId.ofStore(1, 1))).isNotEqualTo(previousExpiry));
+            load.waitForProgress();
+            saleCount = load.stopTills().size();
         }
-        assertThat(process.waitFor()).isZero();
+        waitUntilMerged(1);
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + saleCount);
     }
 
-    private static void waitUntilReady(TestChain chain, NodeId node) {
-        waitUntilAsserted(() -> assertThat(chain.getClient().probeNode(getPlacement(chain, node), "/readyz"))
-                .isPresent());
+    @Test
+    @Order(3)
+    void aRevokedStoreIsCutOffUntilItHasNewCredentials() throws IOException {
+        Till tillWithOldToken = createTill(1);
+        String newToken = hosts.runAsOperator(
+                CodeBlocks.readSection("docs/security.md", "Revocation").getFirst());
+        installFiles(HUB_HOSTS);
+        waitForMode(1, "partitioned");
+        tillWithOldToken.sellItem(SKU, 1).requireSuccess();
+
+        installFiles(STORE_1_HOSTS);
+        waitUntilAsserted(() -> assertThat(tillWithOldToken
+                        .getApi()
+                        .sendRequest("GET", "/v1/status", null)
+                        .status())
+                .isEqualTo(401));
+        reopenClient();
+        assertThat(client.getTillToken(1)).isEqualTo(newToken.strip());
+        waitForMode(1, "connected");
+        waitUntilMerged(1);
     }
 
-    private static NodePlacement getPlacement(TestChain chain, NodeId node) {
-        return chain.getClient().getDeployment().getNode(node);
+    @Test
+    @Order(4)
+    void salesAfterTheHubsBackupComeBackFromTheStore() throws IOException {
+        Till till = createTill(1);
+        till.sellItem(SCARCE_SKU, 5).requireSuccess();
+        waitUntilMerged(1);
+        List<String> backedUpHosts = HUB_HOSTS.subList(0, 2);
+        for (String host : backedUpHosts) {
+            hosts.runOnHosts(List.of(host), readRunbook("Back up the hubs").getFirst());
+        }
+        waitForMode(1, "connected");
+
+        till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU)).requireSuccess();
+        till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
+                .requireSuccess();
+        long position = till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
+                .requireSuccess()
+                .path("position")
+                .asLong();
+        waitUntilMerged(1);
+        waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
+        HubClient.Item expected = getHubs().getItem(SCARCE_SKU);
+
+        for (String host : HUB_HOSTS) {
+            hosts.destroyHost(host);
+        }
+        List<String> restoreSteps = readRunbook("Restore the hubs");
+        installFiles(HUB_HOSTS);
+        hosts.runOnHosts(backedUpHosts, restoreSteps.get(0));
+        hosts.runOnHosts(HUB_HOSTS, readDeployStep(START_STEP));
+        for (int hub : TestChain.HUBS) {
+            waitUntilAsserted(
+                    () -> assertThat(client.createHubClient(hub).getStore(1).archivedPosition())
+                            .isGreaterThanOrEqualTo(position));
+        }
+        hosts.runOnHosts(STORE_1_HOSTS, restoreSteps.get(1));
+        hosts.runAsOperator(
+                readRunbook("Rebuild a store that lost all three disks").getFirst());
+        formatAndStart(STORE_1_HOSTS);
+        waitForMode(1, "connected");
+
+        assertThat(getHubs().getItem(SCARCE_SKU))
+                .extracting(HubClient.Item::sold, HubClient.Item::onHand)
+                .containsExactly(expected.sold(), expected.onHand());
+        assertThat(getHubs().getAccount(ACCOUNT).balance()).isEqualTo(380);
+        waitUntilAsserted(() -> assertThat(getHubs().streamList("/v1/external-actions", "external_actions"))
+                .map(action -> action.path("state").asString())
+                .containsExactly("done"));
+        assertThat(supplier.listCharges()).hasSize(1);
+        till.sellItem(SCARCE_SKU, 1).requireSuccess();
+        waitUntilMerged(1);
+        assertThat(hosts.runAsOperator(restoreSteps.get(2))).contains("Audit passed");
+    }
+
+    @Test
+    @Order(5)
+    void aStoreOpensMovesAndCloses() throws IOException {
+        long previousSoldCount = getHubs().getItem(SKU).sold();
+        hosts.runAsOperator(readRunbook("Open a store").getFirst());
+        reopenClient();
+        installFiles(STORE_2_HOSTS);
+        formatAndStart(STORE_2_HOSTS);
+        waitForMode(2, "connected");
+        getHubs().waitForPropagation();
+        Till till = createTill(2);
+        till.sellItem(SKU, 3).requireSuccess();
+
+        hosts.runOnHosts(STORE_2_HOSTS, """
+                systemctl stop escrow.target
+                mv /var/lib/escrow/data /var/lib/escrow/old && cp -R /var/lib/escrow/old /var/lib/escrow/data
+                """);
+        hosts.runOnHosts(
+                STORE_2_HOSTS, readRunbook("Move a whole store or all hubs").getFirst() + readDeployStep(START_STEP));
+        till.sellItem(SKU, 4).requireSuccess();
+
+        hosts.runAsOperator(readRunbook("Close a store").getFirst());
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + 7);
+        assertThat(till.sellItem(SKU, 1).isSuccess()).isFalse();
+        hosts.runOnHosts(STORE_2_HOSTS, "systemctl stop escrow.target");
+    }
+
+    @Test
+    @Order(6)
+    void aLostStoreIsRetired() throws IOException {
+        HubClient.Item before = getHubs().getItem(SKU);
+        assertThat(before.held()).isPositive();
+        for (String host : STORE_1_HOSTS) {
+            hosts.destroyHost(host);
+        }
+        String command = readRunbook("Close a store").getLast();
+        hosts.runAsOperator(command.replace("--lost", "--force"));
+        assertThat(getHubs().getItem(SKU))
+                .extracting(HubClient.Item::held, HubClient.Item::pool)
+                .containsExactly(0L, before.onHand());
+        assertThat(hosts.runAsOperator(command)).contains("The hubs have the history of store 1");
+    }
+
+    /** The shortest retention is seven days, so only the simulation's clock lets a test delete history. */
+    @Test
+    @Order(7)
+    void theAuditPassesFromACheckpoint() {
+        assertThat(hosts.runAsOperator(
+                        CodeBlocks.readSection("docs/archive.md", "Retention").getFirst()))
+                .contains("Pruned 0 operations");
+        assertThat(hosts.runAsOperator(
+                        CodeBlocks.readSection("docs/archive.md", "Audit").getFirst()))
+                .contains("Audit passed");
+    }
+
+    private static List<String> readRunbook(String heading) {
+        return CodeBlocks.readSection("docs/operations.md", heading);
+    }
+
+    private static String readDeployStep(int stepNumber) {
+        return readRunbook("Deploy").get(stepNumber - 1);
+    }
+
+    private void installFiles(List<String> hostNames) {
+        hosts.runAsOperator(readDeployStep(EXPORT_STEP));
+        hosts.runOnHosts(hostNames, readDeployStep(INSTALL_FILES_STEP));
+    }
+
+    private void formatAndStart(List<String> hostNames) {
+        hosts.runOnHosts(hostNames, readDeployStep(FORMAT_STEP) + readDeployStep(START_STEP));
+    }
+
+    private void upgradeHosts(List<String> hostNames, SalesLoad load) {
+        for (String command : RunbookHosts.splitCommands(readRunbook("Upgrade").getFirst())) {
+            hosts.runOnHosts(hostNames, command);
+            load.waitForProgress();
+        }
+    }
+
+    private void reopenClient() throws IOException {
+        client.close();
+        client = new DeploymentClient(hosts.getOperatorDirectory());
+    }
+
+    private HubClient getHubs() {
+        return client.createHubClient();
+    }
+
+    private Till createTill(int store) {
+        return new Till(client.createStoreClient(store), TestChain.createUniqueNumber());
+    }
+
+    private String readCertificateExpiry(NodeId node) {
+        return client.createNodeClient(node)
+                .sendRequest("GET", "/metrics", null)
+                .getText()
+                .lines()
+                .filter(line -> line.startsWith("escrow_certificate_expiry_time_seconds"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void waitForMode(int store, String mode) {
+        new ChainWaits(client).waitForMode(store, mode);
+    }
+
+    private void waitUntilMerged(int store) {
+        new ChainWaits(client).waitUntilMerged(store);
     }
 }

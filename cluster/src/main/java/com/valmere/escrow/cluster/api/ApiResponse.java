@@ -1,6 +1,7 @@
 package com.valmere.escrow.cluster.api;
 
 import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import java.net.URI;
 import java.net.http.HttpHeaders;
@@ -34,13 +35,21 @@ public record ApiResponse(URI url, int status, HttpHeaders headers, byte[] body)
     /** Returns the JSON body of a 2xx response, and throws a {@link CommandException} for any other. */
     public JsonNode requireSuccess() {
         if (status == 401 || status == 403) {
-            throw new CommandException(url + " rejected the token with status " + status
+            throw new CommandException(url.getAuthority() + " rejected the token with status " + status
                     + ". Pass a current token that permits this request.");
         }
         if (!isSuccess()) {
-            throw new CommandException(toString());
+            throw new CommandException(describeFailure());
         }
         return parseJson();
+    }
+
+    private String describeFailure() {
+        if (headers.firstValue("Content-Type").orElse("").startsWith(HttpResponse.PROBLEM_JSON)) {
+            return parseJson().path("detail").asString() + " (" + status + " " + getProblemCode() + " from " + url
+                    + ")";
+        }
+        return toString();
     }
 
     @Override

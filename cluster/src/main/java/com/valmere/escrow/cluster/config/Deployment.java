@@ -6,7 +6,9 @@ import com.valmere.escrow.runtime.NodeId.Role;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,6 +46,10 @@ public record Deployment(ChainSettings settings, List<NodePlacement> nodes) {
 
     public List<NodePlacement> getNodes(Role role) {
         return nodes.stream().filter(node -> node.id().role() == role).toList();
+    }
+
+    public Map<String, List<NodePlacement>> groupNodesByHost() {
+        return nodes.stream().collect(Collectors.groupingBy(NodePlacement::advertisedHost));
     }
 
     /** Returns the numbers of the stores, in ascending order. */

@@ -97,6 +97,10 @@ public record DeploymentDirectory(Path root) {
     }
 
     public Secrets readSecrets() throws IOException {
+        if (!Files.exists(getSecretsFile())) {
+            throw new IOException(getSecretsFile() + " does not exist. This command needs the directory that"
+                    + " 'escrow init' wrote, and not a host's part of it.");
+        }
         return ConfigFiles.readJson(getSecretsFile(), Secrets.class);
     }
 

@@ -50,7 +50,8 @@ public record Secrets(
     List<String> getValidTokens(TokenName name) {
         List<String> validTokens = tokens.get(name.toString());
         if (validTokens == null) {
-            throw new IllegalArgumentException("the deployment has no token " + name);
+            throw new IllegalArgumentException(
+                    "the deployment has no token " + name + ", because it never had store " + name.store());
         }
         return validTokens;
     }

@@ -26,6 +26,9 @@ import tools.jackson.databind.node.MissingNode;
 public final class NodeProcesses {
     private static final int PARALLEL_TASK_COUNT = 64;
 
+    /** The probe of a cut-off node waits for its timeout, and a storm cuts off a thousand nodes. */
+    private static final int PARALLEL_PROBE_COUNT = 256;
+
     /** Hubs start first, so that stores connect at their first attempt, and the nodes of a group start together. */
     private static final Comparator<NodePlacement> START_ORDER = Comparator.comparing(
                     (NodePlacement node) -> node.id().role() == NodeId.Role.STORE)
@@ -97,7 +100,9 @@ public final class NodeProcesses {
     public List<NodeStatus> getStatuses(List<NodePlacement> nodes, DeploymentClient client) {
         ProcessTable table = ProcessTable.scanProcesses();
         return ParallelTasks.mapAll(
-                nodes, PARALLEL_TASK_COUNT, node -> createStatus(node, findPid(table, node), client.probeStatus(node)));
+                nodes,
+                PARALLEL_PROBE_COUNT,
+                node -> createStatus(node, findPid(table, node), client.probeStatus(node)));
     }
 
     private NodeStatus createStatus(NodePlacement node, @Nullable Long pid, Optional<JsonNode> response) {

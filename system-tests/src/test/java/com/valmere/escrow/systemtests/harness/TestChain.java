@@ -1,9 +1,5 @@
 package com.valmere.escrow.systemtests.harness;
 
-import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
@@ -21,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -140,37 +135,16 @@ public final class TestChain implements AutoCloseable {
         waitUntilMerged(store);
     }
 
-    /** Waits until the store's leader reports {@code mode}. */
     public void waitForMode(int store, String mode) {
-        waitUntilAsserted(() -> assertThat(
-                        getStoreLeader(store).getJson("/v1/status").path("mode").asString())
-                .as("mode of store %d", store)
-                .isEqualTo(mode));
+        new ChainWaits(client).waitForMode(store, mode);
     }
 
-    /** Waits until every hub has merged and archived all that {@code store} has recorded so far. */
     public void waitUntilMerged(int store) {
-        long position =
-                getStoreLeader(store).getJson("/v1/status").required("position").asLong();
-        for (int hub : HUBS) {
-            waitUntilAsserted(() -> {
-                HubClient.Store view = getHub(hub).getStore(store);
-                assertThat(Math.min(view.mergedPosition(), view.archivedPosition()))
-                        .as("%s at hub %d", view, hub)
-                        .isGreaterThanOrEqualTo(position);
-            });
-        }
+        new ChainWaits(client).waitUntilMerged(store);
     }
 
-    /** Waits until exactly one running node of the Raft group of {@code member} leads, and returns it. */
     public NodeId waitForLeader(NodeId member) {
-        List<NodeId> leaders = new ArrayList<>();
-        waitUntilAsserted(() -> {
-            leaders.clear();
-            member.getGroupMembers().stream().filter(this::isLeader).forEach(leaders::add);
-            assertThat(leaders).as("leaders of the group of %s", member).hasSize(1);
-        });
-        return leaders.getFirst();
+        return new ChainWaits(client).waitForLeader(member);
     }
 
     /** Asserts that {@code escrow audit} finds no difference. */
@@ -201,16 +175,6 @@ public final class TestChain implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private ApiClient getStoreLeader(int store) {
-        return client.createNodeClient(waitForLeader(NodeId.ofStore(store, 1)));
-    }
-
-    private boolean isLeader(NodeId node) {
-        return client.probeStatus(client.getDeployment().getNode(node))
-                .filter(status -> status.path("is_leader").asBoolean())
-                .isPresent();
     }
 
     private void importRow(String subject, Map<String, ?> row) {

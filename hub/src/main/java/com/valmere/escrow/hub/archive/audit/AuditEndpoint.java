@@ -29,9 +29,9 @@ public final class AuditEndpoint {
     private static final int MAX_DELAY_MS = 60_000;
 
     /** A store answers for the outcomes of this many days, and a rebuilt one learns them from the archive. */
-    private static final int MIN_RETENTION_DAYS = 7;
+    public static final int MIN_RETENTION_DAYS = 7;
 
-    private static final int MAX_RETENTION_DAYS = 36_500;
+    public static final int MAX_RETENTION_DAYS = 36_500;
 
     private record AuditResult(boolean isRunning, List<HubAudit> hubs) {}
 

@@ -1,0 +1,128 @@
+package com.valmere.escrow.systemtests.harness;
+
+import com.valmere.escrow.cluster.ParallelTasks;
+import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.cluster.local.PortReservation;
+import com.valmere.escrow.cluster.process.NodeProcesses;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Runs the commands of the runbooks without root. Each of their hosts is a loopback address and a directory, which
+ * replaces {@code /var/lib/escrow}. {@code host start|stop} replaces {@code systemctl}, {@code escrow} runs in this
+ * JVM, and the lines that install the program or change a file's owner are skipped.
+ */
+public final class RunbookHosts implements AutoCloseable {
+    private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
+    private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
+    private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|\\w+\\.csv)\\b");
+    private static final Pattern NEEDS_ROOT = Pattern.compile("^(useradd|chown) |/opt/escrow|systemctl");
+    private static final int PORTS_PER_HOST = 4;
+
+    private final Path root;
+    private final URI supplierUrl;
+    private final PortReservation ports = PortReservation.reservePorts(PORTS_PER_HOST);
+
+    public RunbookHosts(Path root, URI supplierUrl) throws IOException {
+        this.root = root;
+        this.supplierUrl = supplierUrl;
+        Files.createDirectories(root.resolve("backup"));
+    }
+
+    /** Returns the commands of {@code block}, without comments and line continuations. */
+    public static List<String> splitCommands(String block) {
+        return block.replace("\\\n", "")
+                .lines()
+                .map(line -> line.replaceFirst(" #.*", "").strip())
+                .toList();
+    }
+
+    public DeploymentDirectory getOperatorDirectory() {
+        return new DeploymentDirectory(root.resolve("chain"));
+    }
+
+    public Path getHostDirectory(String host) {
+        return root.resolve("hosts", host);
+    }
+
+    /** Runs {@code block} on the operator's machine, and returns its standard output. */
+    public String runAsOperator(String block) {
+        StringBuilder output = new StringBuilder();
+        for (String command : splitCommands(block)) {
+            output.append(runCommand(command.replace("https://erp.example/charges", supplierUrl.toString())
+                            .replace("escrow init", "escrow init --base-port " + ports.getBasePort()))
+                    .requireSuccess());
+        }
+        return output.toString();
+    }
+
+    /** Runs each command of {@code block} on all of {@code hosts} at once, before the next command. */
+    public void runOnHosts(List<String> hosts, String block) {
+        for (String command : splitCommands(block)) {
+            ParallelTasks.runAll(
+                    hosts, hosts.size(), host -> runOnHost(host, command).requireSuccess());
+        }
+    }
+
+    public CommandResult runOnHost(String host, String command) {
+        String hostOptions = " --dir /var/lib/escrow --host $HOST";
+        return runCommand(
+                command.replace("\"", "")
+                        .replaceFirst("^(runuser -u escrow -- )?/opt/escrow/bin/", "")
+                        .replaceFirst(" \\| xargs .*", "")
+                        .replace("systemctl enable --now", "systemctl start")
+                        .replace("systemctl start escrow.target", "escrow host start" + hostOptions)
+                        .replace("systemctl stop escrow.target", "escrow host stop" + hostOptions)
+                        .replace(" /backup/", " backup/")
+                        .replace("$HOST", host)
+                        .replace("/var/lib/escrow", "@directory"),
+                getHostDirectory(host));
+    }
+
+    /** Kills the nodes of {@code host}, and deletes all its files. */
+    public void destroyHost(String host) throws IOException {
+        killNodes(host);
+        TestChain.deleteDirectory(getHostDirectory(host));
+    }
+
+    private CommandResult runCommand(String command) {
+        return runCommand(command, root);
+    }
+
+    private CommandResult runCommand(String command, Path hostDirectory) {
+        if (NEEDS_ROOT.matcher(command).find()) {
+            return new CommandResult(0, "", "");
+        }
+        String withAddresses =
+                HOST_NAME.matcher(command).replaceAll(name -> "127.0.0." + (2 + HOSTS.indexOf(name.group())));
+        String localCommand = OPERATOR_PATH
+                .matcher(withAddresses)
+                .replaceAll(Matcher.quoteReplacement(root + "/") + "$1")
+                .replace("@directory", hostDirectory.toString());
+        return localCommand.startsWith("escrow ")
+                ? CommandResult.runEscrow(
+                        (Object[]) localCommand.substring("escrow ".length()).split(" +"))
+                : CommandResult.runProcess(new ProcessBuilder("bash", "-c", localCommand));
+    }
+
+    private void killNodes(String host) throws IOException {
+        DeploymentDirectory directory = new DeploymentDirectory(getHostDirectory(host));
+        if (directory.exists()) {
+            new NodeProcesses(directory).killNodes(directory.readDeployment().nodes());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (ports) {
+            for (String host : HOSTS) {
+                killNodes(host);
+            }
+        }
+    }
+}
