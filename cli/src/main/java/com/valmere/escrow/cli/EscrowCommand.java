@@ -5,6 +5,7 @@ import com.valmere.escrow.runtime.NodeId;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The root of the command line. Exit codes: 0 for success, 1 for a failure, 2 for a usage error. */
@@ -55,12 +56,19 @@ public final class EscrowCommand {
     private static CommandLine createCommandLine(List<Class<?>> subcommands) {
         CommandLine root = new CommandLine(new EscrowCommand());
         subcommands.forEach(root::addSubcommand);
-        return root.registerConverter(NodeId.class, Converters::parseNodeId)
+        root.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_FOOTER, EscrowCommand::renderExamples);
+        return root.setHelpSectionMap(root.getHelpSectionMap())
+                .registerConverter(NodeId.class, Converters::parseNodeId)
                 .registerConverter(Converters.StoreList.class, Converters::parseStoreList)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(ErrorReporter::reportUsageError)
                 .setExecutionExceptionHandler((failure, command, _) -> ErrorReporter.reportFailure(failure, command));
+    }
+
+    /** The default renderer wraps a long line, which would break a command that is copied. */
+    private static String renderExamples(CommandLine.Help help) {
+        return String.join("\n", help.commandSpec().usageMessage().footer()) + "\n";
     }
 
     static final class VersionProvider implements CommandLine.IVersionProvider {

@@ -21,8 +21,6 @@ import picocli.CommandLine;
 
 /** Help, exit codes and error messages. No test here starts a node. */
 class CommandErrorTest {
-    private static final int HELP_WIDTH = 80;
-
     @TempDir
     private Path directory;
 
@@ -33,10 +31,9 @@ class CommandErrorTest {
             String name = command.getCommandSpec().qualifiedName();
             Object[] arguments =
                     Stream.of((name + " --help").split(" ")).skip(1).toArray();
-            assertThat(runEscrow(arguments).requireSuccess()).contains("Usage: " + name, "Examples:");
-            assertThat(command.getCommandSpec().usageMessage().footer())
-                    .as("the examples of %s, which the help would wrap", name)
-                    .allMatch(line -> line.length() < HELP_WIDTH);
+            assertThat(runEscrow(arguments).requireSuccess())
+                    .contains("Usage: " + name, "Examples:")
+                    .contains(command.getCommandSpec().usageMessage().footer());
         }
     }
 

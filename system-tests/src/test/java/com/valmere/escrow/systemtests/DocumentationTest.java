@@ -38,7 +38,7 @@ class DocumentationTest {
                 String tillToken = arguments[0];
                 List<URI> nodeUrls = Stream.of(arguments).skip(1).map(URI::create).toList();
                 Journal journal = new Journal(1);
-            %s}
+            SNIPPET}
             """;
 
     @TempDir
@@ -68,7 +68,7 @@ class DocumentationTest {
         String snippet = replaceAll(
                 CodeBlocks.readSection(TILL_GUIDE, "Java").getFirst(),
                 Map.of("\"4006381333931\"", quote(sku), "\"1001\"", quote(account), "\"7\"", quote("java-snippet")));
-        Path source = Files.writeString(directory.resolve("Checkout.java"), TILL_PROGRAM.formatted(snippet));
+        Path source = Files.writeString(directory.resolve("Checkout.java"), TILL_PROGRAM.replace("SNIPPET", snippet));
 
         ProcessBuilder java = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
