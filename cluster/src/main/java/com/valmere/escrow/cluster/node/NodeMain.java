@@ -9,6 +9,7 @@ import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.StoreNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,20 +55,24 @@ public final class NodeMain {
     }
 
     static NodeProcess startProcess(NodeConfig config) throws IOException {
+        return startProcess(config, config.id().role() == NodeId.Role.STORE ? RaftSettings.STORE : RaftSettings.SHARD);
+    }
+
+    static NodeProcess startProcess(NodeConfig config, RaftSettings raftSettings) throws IOException {
         NodeProcess process = new NodeProcess(config, NodeMain::halt);
-        process.start(context -> startNode(context, config));
+        process.start(context -> startNode(context, config, raftSettings));
         return process;
     }
 
-    private static Node startNode(NodeContext context, NodeConfig config) {
+    private static Node startNode(NodeContext context, NodeConfig config, RaftSettings raftSettings) {
+        RaftReplicaFactory replicaFactory = new RaftReplicaFactory(context, raftSettings);
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
-            case STORE ->
-                StoreNode.start(context, new RaftReplicaFactory(context, RaftSettings.STORE), config.region());
+            case STORE -> StoreNode.start(context, replicaFactory, config.region());
             case HUB ->
                 HubNode.start(
                         context,
-                        new RaftReplicaFactory(context, RaftSettings.SHARD),
+                        replicaFactory,
                         new HubSettings(
                                 settings.initialStoreCount(),
                                 settings.supplier(),

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,12 +148,17 @@ public final class EventLog {
         return new LogReader(files, flushSegments());
     }
 
-    public LogSnapshot captureSnapshot() {
+    /** Returns the encoder of the current state, which may run on any thread. */
+    public Supplier<LogSnapshot> captureSnapshot() {
         omittedFileCount = expiredFiles.size();
-        LogSnapshot.Builder snapshot =
-                LogSnapshot.newBuilder().addAllSegments(flushSegments()).setActiveSinceMs(activeSinceMs);
-        tills.copyTo(snapshot);
-        return snapshot.build();
+        List<SegmentSummary> segments = flushSegments();
+        long sinceMs = activeSinceMs;
+        Supplier<LogSnapshot.Builder> tillsEncoder = tills.captureSnapshot();
+        return () -> tillsEncoder
+                .get()
+                .addAllSegments(segments)
+                .setActiveSinceMs(sinceMs)
+                .build();
     }
 
     /** Deletes the files that had expired at the last {@link #captureSnapshot}. That snapshot must be durable. */

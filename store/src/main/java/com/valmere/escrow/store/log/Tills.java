@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Every till that the store has seen. A till has two index streams, both keyed by its sequences: its own outcomes, and
@@ -75,8 +76,14 @@ final class Tills {
         return stream == NO_STREAM ? NO_SEQUENCE : expiredSequences.getLong(stream);
     }
 
-    void copyTo(LogSnapshot.Builder snapshot) {
-        snapshot.addAllTills(names).addAllHighestSequences(highestSequences).addAllExpiredSequences(expiredSequences);
+    Supplier<LogSnapshot.Builder> captureSnapshot() {
+        List<String> namesCopy = new ArrayList<>(names);
+        LongArrayList highestCopy = highestSequences.clone();
+        LongArrayList expiredCopy = expiredSequences.clone();
+        return () -> LogSnapshot.newBuilder()
+                .addAllTills(namesCopy)
+                .addAllHighestSequences(highestCopy)
+                .addAllExpiredSequences(expiredCopy);
     }
 
     private int addName(String till) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Supplier;
 
 /**
  * The store's replicated state of its session with one shard. It starts partitioned, in epoch 0. These are all the
@@ -20,9 +21,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 public final class Session {
     /** Items that the store refuses without a borrow when their slice is short. */
-    final LongSet soldOutKeys;
+    final LongOpenHashSet soldOutKeys;
 
-    final LongSet blockedKeys;
+    final LongOpenHashSet blockedKeys;
 
     private Mode mode;
     private long epoch;
@@ -116,16 +117,20 @@ public final class Session {
         isRetired = true;
     }
 
-    SessionSnapshot captureSnapshot() {
-        return SessionSnapshot.newBuilder()
+    Supplier<SessionSnapshot> captureSnapshot() {
+        LongSet soldOut = soldOutKeys.clone();
+        LongSet blocked = blockedKeys.clone();
+        SessionSnapshot scalars = SessionSnapshot.newBuilder()
                 .setMode(ModeCodec.encodeMode(mode))
                 .setEpoch(epoch)
                 .setEpochStartPosition(epochStartPosition)
                 .setAppliedDirective(appliedDirective)
                 .setMergedPosition(mergedPosition)
-                .addAllSoldOutKeys(soldOutKeys)
-                .addAllBlockedKeys(blockedKeys)
                 .setIsRetired(isRetired)
+                .build();
+        return () -> scalars.toBuilder()
+                .addAllSoldOutKeys(soldOut)
+                .addAllBlockedKeys(blocked)
                 .build();
     }
 }

@@ -12,6 +12,7 @@ import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.LogSnapshot;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import com.valmere.escrow.store.wire.SpendingSnapshot;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
@@ -252,31 +254,33 @@ public final class StoreState {
         log.expireSegments(retentionTimeMs, deletablePosition);
     }
 
+    /** Only clones arrays. Encoding runs too rarely to be compiled, so it is left to the snapshot's thread. */
     Snapshot captureSnapshot() {
-        StoreSnapshot.Builder builder = StoreSnapshot.newBuilder();
+        StoreSnapshot.Builder head = StoreSnapshot.newBuilder();
         if (seed.getEpoch() > 0) {
-            builder.setSeed(seed);
+            head.setSeed(seed);
         }
-        StoreSnapshot head = builder.setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+        head.setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setRetentionTimeMs(retentionTimeMs)
                 .setArchivedPosition(archivedPosition)
                 .setIsSuperseded(isSuperseded)
-                .addAllSessions(sessions.stream().map(Session::captureSnapshot).toList())
-                .addAllSpending(spending.stream()
-                        .map(UnreflectedSpending::captureSnapshot)
-                        .toList())
                 .addAllIntents(intents.getIntents())
                 .addAllQueuedCharges(charges.getCharges())
-                .setOversizedCreditTotal(creditLimit.getOversizedTotal())
-                .setLog(log.captureSnapshot())
-                .build();
+                .setOversizedCreditTotal(creditLimit.getOversizedTotal());
+        List<Supplier<SessionSnapshot>> sessionEncoders =
+                sessions.stream().map(Session::captureSnapshot).toList();
+        List<Supplier<SpendingSnapshot>> spendingEncoders =
+                spending.stream().map(UnreflectedSpending::captureSnapshot).toList();
+        Supplier<LogSnapshot> logEncoder = log.captureSnapshot();
         SnapshotPart catalogPart = catalog.captureSnapshot();
         SnapshotPart slicesPart = slices.captureSnapshot();
         return new Snapshot() {
             @Override
             public void writeTo(OutputStream stream) throws IOException {
+                sessionEncoders.forEach(encoder -> head.addSessions(encoder.get()));
+                spendingEncoders.forEach(encoder -> head.addSpending(encoder.get()));
                 CodedOutputStream output = CodedOutputStream.newInstance(stream);
-                output.writeMessageNoTag(head);
+                output.writeMessageNoTag(head.setLog(logEncoder.get()).build());
                 catalogPart.writeTo(output);
                 slicesPart.writeTo(output);
                 output.flush();
@@ -285,6 +289,11 @@ public final class StoreState {
             @Override
             public List<FilePrefix> getFiles() {
                 return EventLog.listFiles(head.getLog());
+            }
+
+            @Override
+            public void close() {
+                slices.releaseSnapshot();
             }
         };
     }

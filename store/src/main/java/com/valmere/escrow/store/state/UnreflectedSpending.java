@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.store.wire.SpendingSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Supplier;
 
 /**
  * The points of one shard's accounts that the store has redeemed and that an allowance directory may not reflect yet.
@@ -74,11 +75,12 @@ public final class UnreflectedSpending {
         }
     }
 
-    SpendingSnapshot captureSnapshot() {
-        return SpendingSnapshot.newBuilder()
-                .setUnmerged(encodeEntries(unmerged))
-                .setMerged(encodeEntries(merged))
-                .setMinDirectoryIndex(minDirectoryIndex)
+    Supplier<SpendingSnapshot> captureSnapshot() {
+        Long2ObjectLinkedOpenHashMap<Entry> unmergedCopy = unmerged.clone();
+        Long2ObjectLinkedOpenHashMap<Entry> mergedCopy = merged.clone();
+        SpendingSnapshot.Builder snapshot = SpendingSnapshot.newBuilder().setMinDirectoryIndex(minDirectoryIndex);
+        return () -> snapshot.setUnmerged(encodeEntries(unmergedCopy))
+                .setMerged(encodeEntries(mergedCopy))
                 .build();
     }
 

@@ -45,7 +45,7 @@ class EventLogTest {
                 model.put(identity, records.getLast());
             }
             if (random.nextInt(500) == 0) {
-                log = openLog(disk, 700, log.captureSnapshot());
+                log = openLog(disk, 700, log.captureSnapshot().get());
             }
         }
         for (int i = 0; i < 20; i++) {
@@ -62,13 +62,14 @@ class EventLogTest {
         SimulatedDisk otherDisk = new SimulatedDisk(2);
         EventLog restarted = openLog(otherDisk, 300, LogSnapshot.getDefaultInstance());
         appendSales(restarted, 1, 450, 0);
-        LogSnapshot snapshot = restarted.captureSnapshot();
+        LogSnapshot snapshot = restarted.captureSnapshot().get();
         appendSales(restarted, 451, 800, 0);
 
         restarted = openLog(otherDisk, 300, snapshot);
         appendSales(restarted, 451, 1_000, 0);
 
-        assertThat(restarted.captureSnapshot()).isEqualTo(steady.captureSnapshot());
+        assertThat(restarted.captureSnapshot().get())
+                .isEqualTo(steady.captureSnapshot().get());
         assertThat(readFiles(otherDisk)).isEqualTo(readFiles(disk));
     }
 
@@ -96,7 +97,7 @@ class EventLogTest {
     void expiredFilesStayUntilASnapshotWithoutThemIsDurable() throws IOException {
         EventLog log = openLog(disk, 10, LogSnapshot.getDefaultInstance());
         appendSales(log, 1, 10, 0);
-        LogSnapshot earlier = log.captureSnapshot();
+        LogSnapshot earlier = log.captureSnapshot().get();
         log.expireSegments(RETENTION_MS, 10);
 
         log.deleteOmittedFiles();
@@ -105,7 +106,7 @@ class EventLogTest {
                         .map(FilePrefix::name)
                         .toList());
 
-        LogSnapshot later = log.captureSnapshot();
+        LogSnapshot later = log.captureSnapshot().get();
         log.deleteOmittedFiles();
         assertThat(disk.listFiles()).isEmpty();
         assertThat(openLog(disk, 10, later).isExpired(new Identity("7", 10))).isTrue();
@@ -115,7 +116,7 @@ class EventLogTest {
     void aFlippedBitIsDetectedAndNeverChangesAnAnswer() throws IOException {
         EventLog original = openLog(disk, 40, LogSnapshot.getDefaultInstance());
         appendSales(original, 1, 60, 0);
-        LogSnapshot snapshot = original.captureSnapshot();
+        LogSnapshot snapshot = original.captureSnapshot().get();
         List<FilePrefix> files = EventLog.listFiles(snapshot);
         SplittableRandom random = new SplittableRandom(1);
         for (int i = 0; i < 600; i++) {

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
@@ -10,11 +11,14 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StoreCommand;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +49,24 @@ class StoreStateMachineTest {
         store.applyDirective(2, createGrant(0, 10_000).setNumber(3));
 
         assertThat(store.getState().getSlices().getSlice(0)).isEqualTo(10_010);
+    }
+
+    @Test
+    void anOpenSnapshotDoesNotSeeLaterCommands() throws IOException {
+        store.applyDirective(createGrant(0, 10));
+        store.applyDirective(createGrant(ACCOUNT, 120));
+        ByteString expected = writeSnapshot(store.machine.captureSnapshot());
+        Snapshot snapshot = store.machine.captureSnapshot();
+
+        store.applyDirective(createGrant(0, 10));
+        store.applyDirective(
+                Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(0)));
+        store.applyDirective(
+                Directive.newBuilder().setBlockedItems(KeyList.newBuilder().addKeys(0)));
+        redeemPoints(100, 1);
+        recordProgress(20, 0);
+
+        assertThat(writeSnapshot(snapshot)).isEqualTo(expected);
     }
 
     @Test
@@ -150,5 +172,13 @@ class StoreStateMachineTest {
     private static Directive.Builder createGrant(long key, long quantity) {
         return Directive.newBuilder()
                 .setGrant(KeyQuantities.newBuilder().addKeys(key).addQuantities(quantity));
+    }
+
+    private static ByteString writeSnapshot(Snapshot snapshot) throws IOException {
+        try (snapshot) {
+            ByteString.Output image = ByteString.newOutput();
+            snapshot.writeTo(image);
+            return image.toByteString();
+        }
     }
 }

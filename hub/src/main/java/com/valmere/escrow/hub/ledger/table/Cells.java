@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.table;
 
+import com.valmere.escrow.replication.PagedLongs;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntConsumer;
 

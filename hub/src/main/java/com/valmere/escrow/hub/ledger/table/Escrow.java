@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.replication.PagedLongs;
 import java.util.function.IntConsumer;
 
 /**

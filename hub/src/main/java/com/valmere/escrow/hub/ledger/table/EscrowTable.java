@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.replication.PagedLongs;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;

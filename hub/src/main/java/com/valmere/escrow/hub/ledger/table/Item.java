@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.ledger.table;
 
+import com.valmere.escrow.replication.PagedLongs;
+
 /**
  * An item's stock, with its totals and the demand that the shard has learned.
  *

@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.ledger.table;
+package com.valmere.escrow.replication;
 
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -8,12 +8,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * A growable array of longs whose frozen copy costs one reference per page.
+ * A growable array of longs whose frozen copy, for a {@link Snapshot}, costs one reference per page.
  *
  * <p>Confined to one thread. A frozen copy may be read on another: while one is open, the first write to a page
  * replaces that page instead of changing it.
  */
-final class PagedLongs {
+public final class PagedLongs {
     private static final int PAGE_BITS = 10;
     private static final int PAGE_SIZE = 1 << PAGE_BITS;
     private static final int PAGE_MASK = PAGE_SIZE - 1;
@@ -23,15 +23,15 @@ final class PagedLongs {
     private int size;
     private int openCopyCount;
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
-    long get(int index) {
+    public long get(int index) {
         return pages[index >>> PAGE_BITS][index & PAGE_MASK];
     }
 
-    void set(int index, long value) {
+    public void set(int index, long value) {
         int page = index >>> PAGE_BITS;
         if (openCopyCount > 0 && sharedPages.get(page)) {
             pages[page] = pages[page].clone();
@@ -41,7 +41,7 @@ final class PagedLongs {
     }
 
     /** Appends {@code count} zeros, and returns the index of the first. */
-    int append(int count) {
+    public int append(int count) {
         int firstIndex = size;
         int firstNewPage = getPageCount();
         size = Math.addExact(size, count);
@@ -55,7 +55,7 @@ final class PagedLongs {
     }
 
     /** Returns a read-only copy. Call {@link #releaseFrozenCopy} when it is no longer read. */
-    PagedLongs freeze() {
+    public PagedLongs freeze() {
         openCopyCount++;
         sharedPages.set(0, getPageCount());
         PagedLongs copy = new PagedLongs();
@@ -64,11 +64,11 @@ final class PagedLongs {
         return copy;
     }
 
-    void releaseFrozenCopy() {
+    public void releaseFrozenCopy() {
         openCopyCount--;
     }
 
-    void writeTo(DataOutput output) throws IOException {
+    public void writeTo(DataOutput output) throws IOException {
         output.writeInt(size);
         ByteBuffer buffer = ByteBuffer.allocate(PAGE_SIZE * Long.BYTES);
         for (int page = 0; page < getPageCount(); page++) {
@@ -78,7 +78,7 @@ final class PagedLongs {
     }
 
     /** Fills this array, which must be empty. */
-    void readFrom(DataInput input) throws IOException {
+    public void readFrom(DataInput input) throws IOException {
         append(input.readInt());
         ByteBuffer buffer = ByteBuffer.allocate(PAGE_SIZE * Long.BYTES);
         for (int page = 0; page < getPageCount(); page++) {
