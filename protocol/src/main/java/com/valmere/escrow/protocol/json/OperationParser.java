@@ -59,7 +59,7 @@ public final class OperationParser {
         Fingerprint fingerprint = new Fingerprint().addText(type.getApiName());
         fields.addTo(fingerprint);
         TillRequest request = new TillRequest(fields.getIdentity(), operation, fields.reference, fields.businessDate);
-        return new ParsedRequest(request, fingerprint.getValue(), fields.unknownSkus);
+        return new ParsedRequest(request, fingerprint.getValue(), List.copyOf(fields.unknownSkus));
     }
 
     public Prefetch parsePrefetch(byte[] body) {

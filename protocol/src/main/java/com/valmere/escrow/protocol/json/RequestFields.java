@@ -7,7 +7,9 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ final class RequestFields {
             new Schema(Field.toSet(Field.STORE, Field.TILL, Field.SEQUENCE), 0);
 
     final List<Line> lines = new ArrayList<>();
-    final List<String> unknownSkus = new ArrayList<>();
+    final Set<String> unknownSkus = new LinkedHashSet<>();
 
     /** Includes the lines of unknown items. */
     int lineCount;
@@ -129,7 +131,7 @@ final class RequestFields {
         long itemKey = catalog.applyAsLong(canonicalSku);
         if (itemKey >= 0) {
             lines.add(new Line(itemKey, quantity, unitPrice));
-        } else if (!unknownSkus.contains(sku)) {
+        } else {
             unknownSkus.add(sku);
         }
     }
