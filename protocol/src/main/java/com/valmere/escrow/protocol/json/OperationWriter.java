@@ -9,6 +9,8 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +30,8 @@ public final class OperationWriter {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
+
+    private static final long MS_PER_MINUTE = 60_000;
 
     private final LongFunction<String> skuOfKey;
     private final Function<Operation.GiftCardAmount, String> codeOfGiftCard;
@@ -73,8 +77,7 @@ public final class OperationWriter {
         writeIdentityFields(json, identity);
         json.writeStringProperty("type", type.getApiName());
         json.writeNumberProperty("position", position);
-        json.writeStringProperty(
-                "recorded_at", Instant.ofEpochMilli(recordedAtMs).toString());
+        json.writeStringProperty("recorded_at", formatTime(recordedAtMs));
         json.writeStringProperty("mode", mode.getApiName());
     }
 
@@ -171,6 +174,12 @@ public final class OperationWriter {
             json.writeEndObject();
         }
         json.writeEndArray();
+    }
+
+    /** Equals {@link Instant#toString}, whose general formatter took half of the time of a receipt. */
+    static String formatTime(long unixTimeMs) {
+        LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochMilli(unixTimeMs), ZoneOffset.UTC);
+        return time + (unixTimeMs % MS_PER_MINUTE == 0 ? ":00Z" : "Z");
     }
 
     private static void writeIdentityFields(JsonGenerator json, Identity identity) {

@@ -7,8 +7,10 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -38,6 +40,9 @@ public final class Router implements Routes {
 
     private final List<Route> routes = new CopyOnWriteArrayList<>();
 
+    /** The last match of each path that has no parameters. */
+    private final Map<String, Match> matchByPath = new ConcurrentHashMap<>();
+
     @Override
     public void add(String method, String pathTemplate, Access access, Handler handler) {
         routes.add(new Route(method, pathTemplate, List.of(pathTemplate.split("/", -1)), access, handler));
@@ -50,6 +55,17 @@ public final class Router implements Routes {
      * @throws Problem with status 404 or 405 if there is none
      */
     public Match match(String method, String target) {
+        Match match = matchByPath.get(target);
+        if (match == null || !match.route.method().equals(method)) {
+            match = searchRoutes(method, target);
+            if (match.getPathTemplate().equals(target)) {
+                matchByPath.put(target, match);
+            }
+        }
+        return match;
+    }
+
+    private Match searchRoutes(String method, String target) {
         int queryStart = target.indexOf('?');
         String path = queryStart < 0 ? target : target.substring(0, queryStart);
         String[] pathSegments = path.split("/", -1);
