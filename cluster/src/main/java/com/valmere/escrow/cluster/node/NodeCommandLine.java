@@ -37,11 +37,11 @@ public final class NodeCommandLine {
     private static final List<String> STORE_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-Xms16m",
-            // HighLoadOptions moves between these two sizes.
+            // YoungGenerationSizer moves between these two sizes.
             "-XX:NewSize=8m",
-            "-XX:MaxNewSize=160m",
-            "-XX:NewRatio=6",
-            "-Xmx512m",
+            "-XX:MaxNewSize=128m",
+            "-XX:NewRatio=4",
+            "-Xmx640m",
             // These let HeapCompactor return the garbage's memory.
             "-XX:MinHeapFreeRatio=5",
             "-XX:MaxHeapFreeRatio=10",

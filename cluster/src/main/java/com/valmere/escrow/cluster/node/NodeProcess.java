@@ -108,16 +108,16 @@ final class NodeProcess implements AutoCloseable {
         startedNode.registerRoutes(router);
         credentials.watch(loop, network::closeRevokedConnections);
         if (startedNode instanceof StoreNode store) {
-            adaptJvmToLoad(store);
+            sizeHeapByLoad(store);
         }
         ProcessMetrics.register(metrics, config, startedNode, credentials);
     }
 
-    private void adaptJvmToLoad(StoreNode store) {
-        HighLoadOptions options = new HighLoadOptions();
+    private void sizeHeapByLoad(StoreNode store) {
+        YoungGenerationSizer sizer = new YoungGenerationSizer();
         LoadMonitor monitor = new LoadMonitor(
                 store::getPosition,
-                isHighLoad -> loop.runInBackground(Executors.callable(() -> options.setEnabled(isHighLoad))));
+                isHighLoad -> loop.runInBackground(Executors.callable(() -> sizer.setEnlarged(isHighLoad))));
         HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
         loop.scheduleRepeatedly(LoadMonitor.SAMPLE_INTERVAL_MS, monitor);
         loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, () -> {
