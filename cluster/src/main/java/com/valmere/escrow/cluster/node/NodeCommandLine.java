@@ -50,6 +50,8 @@ public final class NodeCommandLine {
             "-XX:TrimNativeHeapInterval=20000",
             // A code cache below 240 MiB is one segment, not three, and so fills fewer huge pages.
             "-XX:ReservedCodeCacheSize=64m",
+            // Otherwise each 10 MiB of new code causes a full collection. Those of HeapCompactor free dead code too.
+            "-XX:SweeperThreshold=60",
             "-XX:CICompilerCount=2",
             // A store wakes with cold caches, where optimized code halves the time of a sale. These thresholds compile
             // the sale path within a minute at the usual rate.
