@@ -10,7 +10,7 @@ import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.config.TokenName;
-import com.valmere.escrow.cluster.process.Ports;
+import com.valmere.escrow.cluster.local.PortReservation;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
@@ -28,8 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,18 +40,17 @@ class NodeProcessTest {
     private final HttpClient client = HttpClient.newHttpClient();
     private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> handoverStart = new CompletableFuture<>();
+
+    @AutoClose
+    private final PortReservation ports = PortReservation.reservePorts(2);
+
     private DeploymentDirectory directory;
     private NodeConfig config;
     private NodeProcess process;
 
     @BeforeEach
     void startProcess(@TempDir Path root) throws IOException {
-        int port = ThreadLocalRandom.current()
-                .ints(14_000, 15_999)
-                .filter(first ->
-                        Ports.canBind(Address.ofLoopback(first)) && Ports.canBind(Address.ofLoopback(first + 1)))
-                .findFirst()
-                .orElseThrow();
+        int port = ports.getBasePort();
         directory = new DeploymentDirectory(root);
         directory.create(new Deployment(
                 new ChainSettings(1, 0, Timeouts.DEFAULT, null, null),
