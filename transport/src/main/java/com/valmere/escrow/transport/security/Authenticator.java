@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private static final String PEER_PROTOCOL = "TLSv1.3";
 
+    /** The key store is in memory only. PKCS12 would run 20,000 rounds of PBKDF2 on an empty password for each context. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     private record AcceptedToken(TokenRole role, byte[] digest) {}
 
     private final X509Certificate certificate;
@@ -51,17 +54,20 @@ public final class Authenticator {
         // A peer is identified by its certificate's subject, not by a host name: see identifyPeer.
         peerClientContext = SslContextBuilder.forClient()
                 .keyManager(privateKey, certificate)
+                .keyStoreType(KEY_STORE_TYPE)
                 .trustManager(authorities)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(PEER_PROTOCOL)
                 .build();
         peerServerContext = SslContextBuilder.forServer(privateKey, certificate)
+                .keyStoreType(KEY_STORE_TYPE)
                 .trustManager(authorities)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols(PEER_PROTOCOL)
                 .build();
         // Without a trust manager of its own, the context would load the JDK's public authorities.
         httpsContext = SslContextBuilder.forServer(privateKey, certificate)
+                .keyStoreType(KEY_STORE_TYPE)
                 .trustManager(authorities)
                 .build();
     }
