@@ -1,6 +1,7 @@
 package com.valmere.escrow.cluster.local;
 
 import com.valmere.escrow.cluster.config.ConfigFiles;
+import com.valmere.escrow.cluster.node.Installation;
 import com.valmere.escrow.cluster.process.BackgroundProcesses;
 import com.valmere.escrow.cluster.process.LockFile;
 import com.valmere.escrow.cluster.process.ProcessSpec;
@@ -31,6 +32,8 @@ public final class LocalLinks {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+UseSerialGC",
+            // The proxy spends its time in system calls, which the optimizing compiler cannot shorten.
+            "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
             "-Xms32m");
 
@@ -140,7 +143,7 @@ public final class LocalLinks {
                         List.of(Path.of(System.getProperty("java.home"), "bin", "java")
                                 .toString()),
                         PROXY_JVM_OPTIONS,
-                        List.of("-cp", System.getProperty("java.class.path")),
+                        List.of("-cp", Installation.getClassPath()),
                         List.of(LinkProxy.class.getName(), configFile.toString()))
                 .flatMap(List::stream)
                 .toList();

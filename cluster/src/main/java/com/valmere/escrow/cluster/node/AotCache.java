@@ -83,14 +83,13 @@ final class AotCache {
         Path outputFile = Path.of(file + "." + ProcessHandle.current().pid());
         Path logFile = Path.of(file + ".log");
         List<String> command = new ArrayList<>(javaCommand);
-        command.addAll(
-                List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path")));
+        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", Installation.getClassPath()));
         command.add(TrainingRun.class.getName());
         command.addAll(javaCommand);
         // A node compiles at its start what the recorded process compiled, and with the same compiler. Level 3 leaves
         // the optimizing compiler for the methods that a high load makes hot.
         command.addAll(List.of("-XX:TieredStopAtLevel=3", "-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + outputFile));
-        command.addAll(List.of("-cp", NodeCommandLine.joinClassPath(jars), TrainingStore.class.getName()));
+        command.addAll(List.of("-cp", Installation.joinClassPath(jars), TrainingStore.class.getName()));
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())

@@ -1,16 +1,9 @@
 package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.runtime.NodeId;
-import java.io.File;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md has what each
@@ -77,58 +70,21 @@ public final class NodeCommandLine {
             // The cache's compilation plan is a store's, and would delay the optimizing compiler.
             "-XX:-AOTReplayTraining");
 
-    private static @Nullable List<String> classOptions;
-
     private NodeCommandLine() {}
 
     /**
-     * Returns a command that runs the node of {@code configFile} on this process's JDK and class path. The first call
+     * Returns a command that runs the node of {@code configFile} on this process's JDK and jars. The first call
      * after an installation takes some seconds, to create the {@link AotCache}.
      */
     public static List<String> buildCommand(NodeId.Role role, Path configFile) {
         List<String> command = new ArrayList<>(JAVA_COMMAND);
         command.addAll(role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS);
-        command.addAll(
-                getClassOptions(configFile.toAbsolutePath().resolveSibling("..").normalize()));
+        command.addAll(Installation.getClassOptions(
+                JAVA_COMMAND, configFile.toAbsolutePath().resolveSibling("..").normalize()));
         command.addAll(readUserOptions(role));
         command.add(NodeMain.class.getName());
         command.add(configFile.toAbsolutePath().toString());
         return command;
-    }
-
-    static String joinClassPath(List<Path> entries) {
-        return entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
-    }
-
-    /** The cache lies beside the jars, or in {@code fallbackDirectory} if the installation is read-only. */
-    private static synchronized List<String> getClassOptions(Path fallbackDirectory) {
-        if (classOptions == null) {
-            String classPath = System.getProperty("java.class.path");
-            Path ownLocation = Path.of(URI.create(NodeMain.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toString()));
-            // The JVM caches only classes from jars. A directory beside them holds test classes, which no node needs.
-            List<Path> jars = Stream.of(classPath.split(File.pathSeparator))
-                    .map(entry -> Path.of(entry).toAbsolutePath())
-                    .filter(Files::isRegularFile)
-                    .filter(jar -> !isUnusedByNodes(jar))
-                    .toList();
-            Optional<Path> cacheFile = jars.contains(ownLocation)
-                    ? new AotCache(JAVA_COMMAND, jars)
-                            .findOrCreate(List.of(ownLocation.resolveSibling(""), fallbackDirectory))
-                    : Optional.empty();
-            classOptions = cacheFile
-                    .map(file -> List.of("-XX:AOTCache=" + file, "-cp", joinClassPath(jars)))
-                    .orElse(List.of("-cp", classPath));
-        }
-        return classOptions;
-    }
-
-    /** Bouncy Castle only issues certificates, and a lookup of any resource would load its large signed manifests. */
-    private static boolean isUnusedByNodes(Path jar) {
-        return jar.getFileName().toString().matches("bc(prov|pkix|util)-.*");
     }
 
     /** Reads ESCROW_STORE_JAVA_OPTIONS or ESCROW_HUB_JAVA_OPTIONS. They come last, and so override the defaults. */

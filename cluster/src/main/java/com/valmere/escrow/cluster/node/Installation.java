@@ -1,0 +1,68 @@
+package com.valmere.escrow.cluster.node;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The directory of jars from which nodes run. The launcher names it in a system property. */
+public final class Installation {
+    public static final String DIRECTORY_PROPERTY = "escrow.library.directory";
+
+    private static @Nullable List<String> classOptions;
+
+    private Installation() {}
+
+    /** Returns the class path with every jar, or this process's if it was not started by the launcher. */
+    public static String getClassPath() {
+        String directory = System.getProperty(DIRECTORY_PROPERTY);
+        return directory == null ? System.getProperty("java.class.path") : directory + "/*";
+    }
+
+    /**
+     * Returns the JVM options that locate a node's classes. The {@link AotCache} lies beside the jars, or in
+     * {@code fallbackDirectory} if the installation is read-only.
+     */
+    static synchronized List<String> getClassOptions(List<String> javaCommand, Path fallbackDirectory) {
+        if (classOptions == null) {
+            classOptions = createClassOptions(javaCommand, fallbackDirectory);
+        }
+        return classOptions;
+    }
+
+    static String joinClassPath(List<Path> entries) {
+        return entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private static List<String> createClassOptions(List<String> javaCommand, Path fallbackDirectory) {
+        String directory = System.getProperty(DIRECTORY_PROPERTY);
+        if (directory == null) {
+            return List.of("-cp", getClassPath());
+        }
+        List<Path> jars = listNodeJars(Path.of(directory));
+        Stream<String> cacheOption = new AotCache(javaCommand, jars)
+                .findOrCreate(List.of(Path.of(directory), fallbackDirectory)).stream()
+                        .map(file -> "-XX:AOTCache=" + file);
+        return Stream.concat(cacheOption, Stream.of("-cp", joinClassPath(jars))).toList();
+    }
+
+    private static List<Path> listNodeJars(Path directory) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> isNodeJar(file.getFileName().toString()))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Bouncy Castle only issues certificates, and a lookup of any resource would load its large signed manifests. */
+    private static boolean isNodeJar(String fileName) {
+        return fileName.endsWith(".jar") && !fileName.matches("bc(prov|pkix|util)-.*");
+    }
+}
