@@ -6,9 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.cluster.api.ApiResponse;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.proxy.LinkEnd;
-import com.valmere.escrow.cluster.proxy.LinkShape;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,12 +25,10 @@ import tools.jackson.databind.JsonNode;
 @ExtendWith(ChainExtension.class)
 class OperationModesTest {
     private static final int STORE = 1;
+    private static final int OTHER_STORE = 2;
     private static final long STOCK = 90_000;
     private static final long POINTS = 400;
     private static final Set<String> BLOCKED_IN_CUT = Set.of("found", "signup", "gift_card_issue");
-
-    /** Recovery takes at least three round trips, which leaves time to send requests while it lasts. */
-    private static final LinkShape SLOW_LINK = new LinkShape(800, 0);
 
     private record Request(String path, Map<String, ?> fields) {}
 
@@ -50,8 +47,9 @@ class OperationModesTest {
     }
 
     @Test
+    @DedicatedChain(storeCount = 2, hasSessionTimeout = false)
     void everyOperationFollowsItsRuleInEveryMode() throws IOException {
-        String roamingAccount = chain.createAccount(POINTS, 2);
+        String roamingAccount = chain.createAccount(POINTS, OTHER_STORE);
         String cardCode = issueGiftCard(1_000);
         Map<String, ?> cardPayment = Map.of("lines", List.of(), "gift_card", Map.of("code", cardCode, "amount", 300));
         receipts.add(till.postOperation("/v1/sales", cardPayment).requireSuccess());
@@ -66,11 +64,12 @@ class OperationModesTest {
                 assertThat(listCharges()).as("the charge of the cut is queued").hasSize(1));
 
         Map<String, Request> recoveryRequests = createRequests();
-        chain.getLinks().setShape(List.of(LinkEnd.ofStore(STORE)), SLOW_LINK);
+        // The redemption in the cut opens a claim. Recovery lasts until the member's home store releases the points.
+        chain.getLinks().cutStores(List.of(OTHER_STORE));
         chain.getLinks().healStores(List.of(STORE));
         chain.waitForMode(STORE, "recovery");
         sendRequests("recovery", recoveryRequests);
-        chain.getLinks().resetShapes(Set.of(LinkEnd.ofStore(STORE)));
+        chain.reconnectStore(OTHER_STORE);
         chain.reconnectStore(STORE);
 
         // Each round sells 5 + 3 + 2, voids the 3, restocks 1, receives 7 and writes off 4; two rounds find 6.
