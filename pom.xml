@@ -29,8 +29,8 @@
     <module>simulation</module>
     <module>bench</module>
     <module>cli</module>
-    <module>system-tests</module>
     <module>history-checker</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>

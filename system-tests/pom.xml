@@ -17,6 +17,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-history-checker</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <version>4.4.0</version>

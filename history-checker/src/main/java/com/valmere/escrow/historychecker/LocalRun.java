@@ -22,7 +22,7 @@ import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLContext;
 
 /** A run with the nemesis on a new local chain. The supplier listens on {@code basePort}, and the chain above it. */
-record LocalRun(
+public record LocalRun(
         Path launcher,
         int storeCount,
         int shardCount,
@@ -32,7 +32,7 @@ record LocalRun(
         Duration duration) {
 
     /** Keeps the history in the output directory, and the chain's data and logs too if the run fails. */
-    Report recordAndCheck(long seed, Path outputDirectory) throws IOException, GeneralSecurityException {
+    public Report recordAndCheck(long seed, Path outputDirectory) throws IOException, GeneralSecurityException {
         Files.createDirectories(outputDirectory);
         Path historyPath = outputDirectory.resolve("history.jsonl");
         var chain = new LocalChain(launcher, outputDirectory.toAbsolutePath().resolve("chain"));

@@ -5,6 +5,7 @@ import static com.valmere.escrow.systemtests.harness.Distribution.buildCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.systemtests.harness.Distribution;
+import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The distribution archive, unpacked outside the checkout. */
 class DistributionTest {
     @Test
+    @StartsChain
     void theDemoShowsAnOverrunAndLeavesNothingBehind(@TempDir Path temporaryDirectory) {
         ProcessBuilder demo = buildCommand("demo");
         demo.environment().put("ESCROW_JAVA_OPTIONS", "-Djava.io.tmpdir=" + temporaryDirectory);

@@ -10,6 +10,7 @@ import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.systemtests.harness.NamespaceChain;
 import com.valmere.escrow.systemtests.harness.NamespaceChain.Answer;
 import com.valmere.escrow.systemtests.harness.NamespaceNetwork;
+import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ class FirewallCutTest {
     private long saleCount;
 
     @Test
+    @StartsChain
     void everySaleReachesEveryHubOnce(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         try (NamespaceNetwork hosts = new NamespaceNetwork(HUB_HOSTS.size() + STORE_HOSTS.size());
                 NamespaceChain deployment = new NamespaceChain(hosts, directory)) {

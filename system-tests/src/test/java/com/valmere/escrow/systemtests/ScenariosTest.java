@@ -7,6 +7,7 @@ import com.valmere.escrow.cluster.local.LocalNetwork;
 import com.valmere.escrow.cluster.local.PortReservation;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.ExecutableDocument;
+import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ScenariosTest {
     @Test
+    @StartsChain
     void theDocumentedCommandsPrintTheDocumentedOutput(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException {
         assumeTrue(

@@ -1,7 +1,9 @@
 package com.valmere.escrow.systemtests.harness;
 
+import com.valmere.escrow.runtime.Timeouts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,15 +74,32 @@ public final class ChainExtension implements ParameterResolver, AfterEachCallbac
         DedicatedChain options = context.getRequiredTestMethod().getAnnotation(DedicatedChain.class);
         try {
             if (options != null) {
-                return new Lease(TestChain.start(options.storeCount(), options.hasStoreProxies()), false);
+                ChainLimit.DEDICATED.acquirePermit(context);
+                return new Lease(
+                        TestChain.start(options.storeCount(), options.hasStoreProxies(), getTimeouts(options)), false);
             }
+            ChainLimit.SHARED.acquirePermit(context);
             Optional<TestChain> idleChain = getPool(context).pollChain();
             return new Lease(
-                    idleChain.isPresent() ? idleChain.get() : TestChain.start(TestChain.SHARED_STORE_COUNT, false),
+                    idleChain.isPresent()
+                            ? idleChain.get()
+                            : TestChain.start(TestChain.SHARED_STORE_COUNT, false, Timeouts.DEFAULT),
                     true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static Timeouts getTimeouts(DedicatedChain options) {
+        Timeouts defaults = Timeouts.DEFAULT;
+        return new Timeouts(
+                defaults.reportIntervalMs(),
+                defaults.leaseMs(),
+                options.hasSessionTimeout()
+                        ? defaults.sessionTimeoutMs()
+                        : Duration.ofDays(1).toMillis(),
+                defaults.reclaimDelayMs(),
+                defaults.borrowTimeoutMs());
     }
 
     private static ChainPool getPool(ExtensionContext context) {

@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
 public record CommandResult(int exitCode, String output, String errorOutput) {
     /** Runs {@code escrow} in this JVM, which saves a JVM start. Each argument is converted to a string. */
     public static CommandResult runEscrow(Object... arguments) {
+        Distribution.selectInstallation();
         StringWriter output = new StringWriter();
         StringWriter errorOutput = new StringWriter();
         int exitCode = EscrowCommand.createCommandLine()

@@ -13,4 +13,7 @@ public @interface DedicatedChain {
 
     /** Whether the links inside each store can be cut too. */
     boolean hasStoreProxies() default false;
+
+    /** Whether the hubs end the session of a silent store. If not, whatever waits for it waits until its link heals. */
+    boolean hasSessionTimeout() default true;
 }

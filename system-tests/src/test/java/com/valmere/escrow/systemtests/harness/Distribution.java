@@ -1,5 +1,6 @@
 package com.valmere.escrow.systemtests.harness;
 
+import com.valmere.escrow.cluster.node.Installation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,6 +28,12 @@ public final class Distribution {
         return home;
     }
 
+    /** Makes the nodes that this JVM starts run from the archive's jars, as the launcher does. */
+    static void selectInstallation() {
+        System.setProperty(
+                Installation.DIRECTORY_PROPERTY, getHome().resolve("lib").toString());
+    }
+
     /** Returns a process that runs the archive's {@code bin/escrow}. Each argument is converted to a string. */
     public static ProcessBuilder buildCommand(Object... arguments) {
         ProcessBuilder builder =
@@ -40,7 +47,7 @@ public final class Distribution {
     /** The space in the name checks the quoting of the scripts. */
     private static Path createTemporaryDirectory() {
         try {
-            return Files.createTempDirectory("escrow distribution ");
+            return Files.createTempDirectory("escrow distribution ").toRealPath();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

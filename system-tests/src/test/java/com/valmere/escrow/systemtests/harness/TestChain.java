@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** A running chain of real processes with default timers and two shards. See {@link ChainExtension}. */
+/** A running chain of real processes with two shards. See {@link ChainExtension}. */
 public final class TestChain implements AutoCloseable {
     /** One store in each region. */
     public static final int SHARED_STORE_COUNT = 3;
@@ -39,20 +39,20 @@ public final class TestChain implements AutoCloseable {
     private final LocalCluster cluster;
     private final DeploymentClient client;
 
-    private TestChain(int storeCount, boolean hasStoreProxies) throws IOException {
+    private TestChain(int storeCount, boolean hasStoreProxies, Timeouts timeouts) throws IOException {
         supplierDirectory = Files.createTempDirectory("escrow-supplier-");
         supplier = StandInSupplier.start(0, supplierDirectory.resolve("charges.jsonl"), true);
         temporaryCluster = new TemporaryCluster(
                 Path.of(System.getProperty("java.io.tmpdir")),
-                new ChainSettings(
-                        SHARD_COUNT, storeCount, Timeouts.DEFAULT, Receiver.ofDeduplicating(supplier.getUrl()), null),
+                new ChainSettings(SHARD_COUNT, storeCount, timeouts, Receiver.ofDeduplicating(supplier.getUrl()), null),
                 basePort -> new LocalNetwork(basePort, 0, 0, hasStoreProxies));
         cluster = temporaryCluster.getCluster();
         client = cluster.openClient();
     }
 
-    static TestChain start(int storeCount, boolean hasStoreProxies) throws IOException {
-        TestChain chain = new TestChain(storeCount, hasStoreProxies);
+    static TestChain start(int storeCount, boolean hasStoreProxies, Timeouts timeouts) throws IOException {
+        Distribution.selectInstallation();
+        TestChain chain = new TestChain(storeCount, hasStoreProxies, timeouts);
         try {
             chain.cluster.startAll();
             return chain;
