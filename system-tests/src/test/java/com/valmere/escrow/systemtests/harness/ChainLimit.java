@@ -23,7 +23,6 @@ enum ChainLimit {
         permits.acquireUninterruptibly();
         System.err.printf(
                 "PERMIT+ %s %s %tT%n",
-                this, context.getRequiredTestMethod().getName(), System.currentTimeMillis()); // DEBUG
         context.getStore(Namespace.create(ChainLimit.class)).put(this, (AutoCloseable) permits::release);
     }
 
