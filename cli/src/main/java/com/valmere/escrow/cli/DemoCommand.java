@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.cluster.node.Installation;
 import com.valmere.escrow.cli.demo.Demo;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
 final class DemoCommand extends BaseCommand {
     @Override
     void execute() throws IOException {
+        Installation.declareShortRun();
         Demo.runDemo(getOutput());
     }
 }

@@ -42,12 +42,16 @@ final class AotCache {
         this.fileName = "node-" + UUID.nameUUIDFromBytes(inputs.getBytes(StandardCharsets.UTF_8)) + ".aot";
     }
 
-    /** Returns the cache from one of {@code directories}, and creates it in the first writable one if it is absent. */
-    Optional<Path> findOrCreate(List<Path> directories) {
+    Optional<Path> findFile(List<Path> directories) {
         return directories.stream()
                 .map(directory -> directory.resolve(fileName))
                 .filter(Files::exists)
-                .findFirst()
+                .findFirst();
+    }
+
+    /** Returns the cache from one of {@code directories}, and creates it in the first writable one if it is absent. */
+    Optional<Path> findOrCreate(List<Path> directories) {
+        return findFile(directories)
                 .or(() -> directories.stream()
                         .filter(Files::isWritable)
                         .findFirst()

@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.node;
 
+import java.util.ArrayList;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,8 +16,17 @@ public final class Installation {
     public static final String DIRECTORY_PROPERTY = "escrow.library.directory";
 
     private static @Nullable List<String> classOptions;
+    private static boolean isShortRun;
 
     private Installation() {}
+
+    /**
+     * Declares that the nodes of this process will run for about a minute, which repays neither a training run nor the
+     * optimizing compiler. Call it before the first node starts.
+     */
+    public static synchronized void declareShortRun() {
+        isShortRun = true;
+    }
 
     /** Returns the class path with every jar, or this process's if it was not started by the launcher. */
     public static String getClassPath() {
@@ -25,7 +35,7 @@ public final class Installation {
     }
 
     /**
-     * Returns the JVM options that locate a node's classes. The {@link AotCache} lies beside the jars, or in
+     * Returns the JVM options that load a node's classes. The {@link AotCache} lies beside the jars, or in
      * {@code fallbackDirectory} if the installation is read-only.
      */
     static synchronized List<String> getClassOptions(List<String> javaCommand, Path fallbackDirectory) {
@@ -45,10 +55,15 @@ public final class Installation {
             return List.of("-cp", getClassPath());
         }
         List<Path> jars = listNodeJars(Path.of(directory));
-        Stream<String> cacheOption = new AotCache(javaCommand, jars)
-                .findOrCreate(List.of(Path.of(directory), fallbackDirectory)).stream()
-                        .map(file -> "-XX:AOTCache=" + file);
-        return Stream.concat(cacheOption, Stream.of("-cp", joinClassPath(jars))).toList();
+        AotCache cache = new AotCache(javaCommand, jars);
+        List<Path> cacheDirectories = List.of(Path.of(directory), fallbackDirectory);
+        List<String> options = new ArrayList<>(List.of("-cp", joinClassPath(jars)));
+        (isShortRun ? cache.findFile(cacheDirectories) : cache.findOrCreate(cacheDirectories))
+                .ifPresent(file -> options.add("-XX:AOTCache=" + file));
+        if (isShortRun) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        return options;
     }
 
     private static List<Path> listNodeJars(Path directory) {
