@@ -99,7 +99,9 @@ def describe_response(response: Response) -> str:
     body = response.body
     if response.is_accepted:
         return f"{body['type']} {body['sequence']} accepted while {body['mode']}"
-    short_lines = [f"{line['sku']} has {line['available']} of {line['requested']}" for line in body.get("short_lines", [])]
+    short_lines = [
+        f"{line['sku']} has {line['available']} of {line['requested']}" for line in body.get("short_lines", [])
+    ]
     return f"{body['code']}: {', '.join(short_lines) or body['detail']}"
 
 
