@@ -63,6 +63,7 @@ final class AotCache {
         try {
             new LockFile(directory, "aot.lock").runLocked(() -> {
                 if (!Files.exists(file)) {
+                    System.err.println("escrow: creating the nodes' ahead-of-time cache, once for this installation");
                     deleteObsoleteFiles(directory);
                     runTraining(file);
                 }
