@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import java.util.ArrayList;
@@ -41,17 +42,18 @@ final class Grants {
         for (Session holder : sessions.getHolders(escrow)) {
             long held = escrow.getHeld(holder);
             if (!holder.isLive()) {
-                partitionedHeld += held;
-                reclaimable +=
-                        holder.isReclaimable() ? policy.getReclaimable(escrow, holder, settings.getReclaimPolicy()) : 0;
+                partitionedHeld = Quantities.add(partitionedHeld, held);
+                if (holder.isReclaimable()) {
+                    reclaimable = Quantities.add(reclaimable, policy.getReclaimable(escrow, holder, settings.getReclaimPolicy()));
+                }
                 continue;
             }
             liveHolders.add(holder);
             DirectiveQueue.Recall recall = holder.getDirectives().findRecall(escrow.getKey());
             if (recall != null && clock.getTickCount() - recall.tick() >= RECALL_TIMEOUT_TICKS) {
-                unresponsiveHeld += held;
+                unresponsiveHeld = Quantities.add(unresponsiveHeld, held);
             } else if (recall != null) {
-                expectedRelease += Math.max(0, held - recall.keptQuantity());
+                expectedRelease = Quantities.add(expectedRelease, Math.max(0, held - recall.keptQuantity()));
             }
         }
         return new Supply(
