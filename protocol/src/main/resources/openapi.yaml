@@ -1193,9 +1193,8 @@ components:
         - 400, 401, 403, 404, 413: malformed, unauthenticated, not permitted, not found, too large. Nothing changed.
         - 410 `identity_expired`: the outcome has expired. The operation is not applied again; the hub has its record.
         - 422 `idempotency_conflict`: the identity was already used with a different body.
-        - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`, `store_superseded`): the outcome is unknown.
-          Send the same request
-          again, to any node.
+        - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`, `store_superseded`): the outcome is unknown. Send the
+          same request again, to any node.
       content:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Problem'}
@@ -1464,7 +1463,7 @@ components:
       properties:
         kind: {enum: [account, gift_card]}
         account: {$ref: '#/components/schemas/AccountNumber'}
-        gift_card_id: {type: string, description: A one-way hash of the card's code.}
+        gift_card_id: {type: string, description: A serial number of the card. It says nothing about the code.}
         balance: {$ref: '#/components/schemas/Count'}
         debt: {$ref: '#/components/schemas/Count'}
         held: {$ref: '#/components/schemas/Count', description: The sum of all exclusive slices.}
@@ -1542,13 +1541,14 @@ components:
       required: [id, kind, store, epoch, quantity, action, recorded_at]
       properties:
         id: {type: [integer, string]}
-        kind: {enum: [stock, points]}
+        kind: {enum: [stock, points, gift_card]}
+        gift_card_id: {type: string, description: A card is overdrawn only after a forced retirement or a hub restore.}
         sku: {$ref: '#/components/schemas/Sku'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         store: {$ref: '#/components/schemas/Store'}
         epoch: {$ref: '#/components/schemas/Count'}
         quantity: {$ref: '#/components/schemas/Count'}
-        action: {type: string, examples: [backorder, refund, points_debt]}
+        action: {type: string, examples: [backorder, refund, points_debt, gift_card_debt]}
         recorded_at: {type: string, format: date-time}
     ExternalAction:
       type: object

@@ -42,6 +42,9 @@ export async function refreshCompensations(reader) {
 
 /** @param {Compensation} compensation */
 function describeSubject(compensation) {
+  if (compensation.kind === 'gift_card') {
+    return `gift card ${compensation.gift_card_id}`;
+  }
   return compensation.sku ?? `account ${compensation.account}`;
 }
 

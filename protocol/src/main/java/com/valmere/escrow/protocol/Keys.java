@@ -65,7 +65,7 @@ public final class Keys {
         return digits.reverse().toString();
     }
 
-    /** Returns a one-way hash of {@code code}, so that neither a hub nor its archive can reveal a code. */
+    /** Returns a 62-bit hash of {@code code}. No API lists these, because a search for any of many is feasible. */
     public static long ofGiftCard(String code) {
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(code.getBytes(StandardCharsets.UTF_8));

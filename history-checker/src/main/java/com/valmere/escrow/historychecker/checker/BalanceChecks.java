@@ -111,7 +111,7 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                         .formatted(hub, compensations, atRisk, lowestBalance));
     }
 
-    /** Hubs show only a hash of each code, so the sorted balances are compared. */
+    /** Hubs show only a serial number of each card, so the sorted balances are compared. */
     private void checkGiftCards(Event state) {
         Set<JsonNode> earlierIds = Json.getList(history.getSetup(), "earlier_balances").stream()
                 .map(entry -> entry.path("gift_card_id"))

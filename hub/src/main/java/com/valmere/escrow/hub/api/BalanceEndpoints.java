@@ -9,13 +9,11 @@ import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
-import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the balances of loyalty accounts and gift cards. */
 final class BalanceEndpoints {
-    /** {@code giftCardId} is the one-way hash that the ledger holds in place of the card's code. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Balance(
             String kind,
@@ -31,7 +29,7 @@ final class BalanceEndpoints {
             return new Balance(
                     isAccount ? "account" : "gift_card",
                     isAccount ? Keys.formatAccount(view.getKey()) : null,
-                    isAccount ? null : HexFormat.of().toHexDigits(view.getKey()),
+                    isAccount ? null : Long.toString(view.getId()),
                     Math.max(0, view.getBalance()),
                     Math.max(0, -view.getBalance()),
                     view.getHeld(),

@@ -1,8 +1,8 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +44,8 @@ final class Grants {
             if (!holder.isLive()) {
                 partitionedHeld = Quantities.add(partitionedHeld, held);
                 if (holder.isReclaimable()) {
-                    reclaimable = Quantities.add(reclaimable, policy.getReclaimable(escrow, holder, settings.getReclaimPolicy()));
+                    reclaimable = Quantities.add(
+                            reclaimable, policy.getReclaimable(escrow, holder, settings.getReclaimPolicy()));
                 }
                 continue;
             }

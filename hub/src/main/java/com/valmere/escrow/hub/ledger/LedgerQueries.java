@@ -227,6 +227,7 @@ final class LedgerQueries {
                 .setKey(escrow.getKey())
                 .setBalance(escrow.getBalance())
                 .setHeld(escrow.getTotalHeld())
+                .setId(table.getBalanceId(escrow.getKey()))
                 .setImported(escrow.getImported())
                 .setIsParked(escrow.hasFlag(Escrow.Flag.PARKED)));
     }

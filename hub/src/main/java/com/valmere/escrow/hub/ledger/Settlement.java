@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.ClaimImage;
@@ -37,13 +38,15 @@ final class Settlement {
         }
     }
 
+    private final EscrowTable table;
     private final Sessions sessions;
     private final Grants grants;
     private final Catalog catalog;
     private final Records records;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
-    Settlement(Sessions sessions, Grants grants, Catalog catalog, Records records) {
+    Settlement(EscrowTable table, Sessions sessions, Grants grants, Catalog catalog, Records records) {
+        this.table = table;
         this.sessions = sessions;
         this.grants = grants;
         this.catalog = catalog;
@@ -133,6 +136,10 @@ final class Settlement {
                             item.hasFlag(Escrow.Flag.BLOCKED)
                                     ? Compensation.Action.ACTION_REFUND
                                     : Compensation.Action.ACTION_BACKORDER);
+        } else if (!escrow.isAccount()) {
+            compensation
+                    .setGiftCardId(table.getBalanceId(escrow.getKey()))
+                    .setAction(Compensation.Action.ACTION_GIFT_CARD_DEBT);
         }
         records.addCompensation(compensation);
     }

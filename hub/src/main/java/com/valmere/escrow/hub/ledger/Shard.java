@@ -39,7 +39,7 @@ final class Shard {
         accounts = new Accounts(table, sessions, grants, watchedKeys, records, clock, settings);
         soldOutMarkers = new SoldOutMarkers(sessions, grants);
         borrows = new Borrows(sessions, grants, policy, soldOutMarkers, clock);
-        settlement = new Settlement(sessions, grants, catalog, records);
+        settlement = new Settlement(table, sessions, grants, catalog, records);
         adjustments = new Adjustments(catalog, grants, watchedKeys, records, clock);
         itemCommands = new ItemCommands(table, catalog, sessions, grants, watchedKeys, records, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);

@@ -40,6 +40,9 @@ public final class ActionDocuments {
         if (Keys.isItem(compensation.getKey())) {
             fields.put("kind", "stock");
             fields.put("sku", compensation.getSku());
+        } else if (Keys.isGiftCard(compensation.getKey())) {
+            fields.put("kind", "gift_card");
+            fields.put("gift_card_id", Long.toString(compensation.getGiftCardId()));
         } else {
             fields.put("kind", "points");
             fields.put("account", Keys.formatAccount(compensation.getKey()));

@@ -60,7 +60,8 @@ class FaultyStoreTest {
             }
             chain.createReply(store);
         }
-        assertThat(chain.stores).anyMatch(store -> chain.ledger.getSession(store.number).getMergedPosition() > 0);
+        assertThat(chain.stores)
+                .anyMatch(store -> chain.ledger.getSession(store.number).getMergedPosition() > 0);
     }
 
     /** Returns a report that starts at the cursor, with quantities that no slice or earlier report accounts for. */

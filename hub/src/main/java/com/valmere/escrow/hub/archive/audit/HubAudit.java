@@ -28,7 +28,7 @@ public record HubAudit(
 
     /**
      * @param kind "item", "account" or "gift_card"
-     * @param name the sku, the account or the gift card's id
+     * @param name the sku, the account or the gift card's key in hexadecimal
      * @param field "balance" or "sold"
      * @param ledgerValue null if the ledger lacks the key
      */

@@ -118,6 +118,11 @@ public final class EscrowTable {
         return balanceIndexByKey.get(key);
     }
 
+    /** Returns a number that is unique across shards, and says nothing about {@code key}. */
+    public long getBalanceId(long key) {
+        return (long) getBalanceIndex(key) * shardCount + shard;
+    }
+
     public Escrow addBalance(long key) {
         int index = balanceRows.append(Escrow.ROW_SIZE) / Escrow.ROW_SIZE;
         balanceIndexByKey.put(key, index);
