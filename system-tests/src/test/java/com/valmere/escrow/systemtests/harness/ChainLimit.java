@@ -21,8 +21,6 @@ enum ChainLimit {
     /** Waits for a permit, which JUnit releases when the test of {@code context} and its callbacks have ended. */
     void acquirePermit(ExtensionContext context) {
         permits.acquireUninterruptibly();
-        System.err.printf(
-                "PERMIT+ %s %s %tT%n",
         context.getStore(Namespace.create(ChainLimit.class)).put(this, (AutoCloseable) permits::release);
     }
 
