@@ -36,8 +36,8 @@ Restarted on that build in the middle of the stalled storm, the hubs finished it
 
 The backlog goes through the till API. Ten stores and their generator on one 8-core VM took about 8,000 sales a second
 together, so the full backlog would have idled the other 159 machines for over 20 minutes. Sending every request to the
-local node, to spare the network, did not help: the profile was flat, and most methods were not yet optimized. A
-generator that drives the store's state machine directly would remove this limit.
+local node, to spare the network, did not help: the profile was flat, and most methods were not yet optimized. The
+[offline generator](storm-backlog.md) has since removed this limit.
 
 ## Next bottlenecks
 
