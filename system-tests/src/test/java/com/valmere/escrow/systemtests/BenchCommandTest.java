@@ -38,6 +38,14 @@ class BenchCommandTest {
         assertThat(runBench(chain, "peak --warmup-s 0 --duration-s 1.5 --prefetch on --cut 2 --baskets", baskets))
                 .containsKeys("sales_per_s", "p99_ms", "borrow_pct", "false_refusal_pct");
         assertThat(chain.getHubs().getItem("rolls/buns").sold()).isPositive();
+
+        assertThat(runBench(
+                        chain,
+                        "storm --items 100 --accounts 100 --backlog 5000 --warmup-s 2 --duration-s 1 --kill-after-s 0 --work-dir",
+                        directory))
+                .containsEntry("backlog", "5000")
+                .containsEntry("compensations", "4")
+                .containsKeys("balances_ms", "history_ms", "recovering_p99_ms");
     }
 
     @Test

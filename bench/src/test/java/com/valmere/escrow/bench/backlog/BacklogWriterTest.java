@@ -2,10 +2,30 @@ package com.valmere.escrow.bench.backlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.valmere.escrow.replication.wire.Entry;
-import com.valmere.escrow.simulator.Simulator;
+
+import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.wire.Entry;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.Simulator;
+import com.valmere.escrow.store.StoreNode;
+import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.wire.DirectiveBatch;
+import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.Progress;
+import com.valmere.escrow.store.wire.StoreCommand;
+import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.Traffic;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class BacklogWriterTest {
     private static final List<NodeId> NODES = NodeId.ofStore(1, 1).getGroupMembers();
     private static final Traffic TRAFFIC = Traffic.createSynthetic(1, 1, 33, 50, 100, OperationMix.CHECKOUT);
@@ -19,8 +39,10 @@ class BacklogWriterTest {
     @Test
     void replicasThatStoppedAtDifferentEntriesGetOneBacklogAndFormTheirGroup() throws IOException {
         Entry election = Entry.newBuilder().setTerm(2).build();
-        Progress.Builder progress = Progress.newBuilder().addMergedPositions(0).addLedgerIndexes(0).addDirectoryIndexes(0);
-        Entry laterProgress = createEntry(2, StoreCommand.newBuilder().setWallTimeMs(60_000).setProgress(progress));
+        Progress.Builder progress =
+                Progress.newBuilder().addMergedPositions(0).addLedgerIndexes(0).addDirectoryIndexes(0);
+        Entry laterProgress =
+                createEntry(2, StoreCommand.newBuilder().setWallTimeMs(60_000).setProgress(progress));
         writeLog(NODES.get(0), 2, RECOVERY, createCatalog(), PARTITION);
         writeLog(NODES.get(1), 3, RECOVERY, createCatalog(), PARTITION, election);
         writeLog(NODES.get(2), 5, RECOVERY, createCatalog(), PARTITION, election, laterProgress);
@@ -30,13 +52,17 @@ class BacklogWriterTest {
         assertThat(writeBacklog(NODES.get(1))).isEqualTo(backlog);
         assertThat(writeBacklog(NODES.get(2))).isEqualTo(backlog);
         assertThat(backlog.history().operationCount()).isEqualTo(PLAN.operationCount());
-        assertThat(backlog.refusalCount()).as("redemptions, for lack of an allowance").isPositive();
+        assertThat(backlog.refusalCount())
+                .as("redemptions, for lack of an allowance")
+                .isPositive();
         List<StoreNode> nodes = NODES.stream()
                 .map(node -> simulator.getHost(node).start())
                 .map(context -> StoreNode.start(context, new RaftReplicaFactory(context, RaftSettings.STORE), 1))
                 .toList();
         simulator.runUntil(() -> nodes.stream().allMatch(StoreNode::isReady));
-        assertThat(nodes).extracting(node -> node.getState().getLog().getPosition()).containsOnly(backlog.history().lastPosition());
+        assertThat(nodes)
+                .extracting(node -> node.getState().getLog().getPosition())
+                .containsOnly(backlog.history().lastPosition());
     }
 
     @Test
@@ -68,15 +94,29 @@ class BacklogWriterTest {
     private static Entry createCatalog() {
         CatalogPage.Builder page = CatalogPage.newBuilder().addSkus("planted").addSlices(PLAN.plantedQuantity());
         TRAFFIC.getProducts().forEach(product -> page.addSkus(product.sku()).addSlices(product.stock()));
-        DirectiveBatch.Builder batch = DirectiveBatch.newBuilder().setShard(1).setEpoch(1).addDirectives(Directive.newBuilder().setNumber(1).setCatalog(page));
+        DirectiveBatch.Builder batch = DirectiveBatch.newBuilder()
+                .setShard(1)
+                .setEpoch(1)
+                .addDirectives(Directive.newBuilder().setNumber(1).setCatalogPage(page));
         return createEntry(1, StoreCommand.newBuilder().setDirectives(batch));
     }
 
     private static Entry createModeChange(long epoch, SessionMode target) {
-        return createEntry(1, StoreCommand.newBuilder().setModeChange(ModeChange.newBuilder().setShard(1).setEpoch(epoch).setTarget(target)));
+        return createEntry(
+                1,
+                StoreCommand.newBuilder()
+                        .setModeChange(ModeChange.newBuilder()
+                                .setShard(1)
+                                .setEpoch(epoch)
+                                .setTarget(target)));
     }
 
     private static Entry createEntry(int term, StoreCommand.Builder command) {
-        return Entry.newBuilder().setTerm(term).addCommands(command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION).build().toByteString()).build();
+        return Entry.newBuilder()
+                .setTerm(term)
+                .addCommands(command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
+                        .build()
+                        .toByteString())
+                .build();
     }
 }

@@ -2,6 +2,14 @@ package com.valmere.escrow.bench.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.HostLayout;
+import com.valmere.escrow.runtime.Timeouts;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class HostsTest {
     private static final List<String> STORE_HOSTS = List.of("a", "b", "c", "d", "e", "f");
 
@@ -11,7 +19,8 @@ class HostsTest {
     @Test
     void eachStoreIsLoadedFromOneOfItsHosts() {
         assertThat(STORE_HOSTS.stream().map(hosts::listLoadedStores))
-                .containsExactly(List.of(1, 7), List.of(3, 9), List.of(5, 11), List.of(2, 8), List.of(4, 10), List.of(6, 12));
+                .containsExactly(
+                        List.of(1, 7), List.of(3, 9), List.of(5, 11), List.of(2, 8), List.of(4, 10), List.of(6, 12));
         assertThat(hosts.listLoadedStores("hub")).isEmpty();
     }
 
