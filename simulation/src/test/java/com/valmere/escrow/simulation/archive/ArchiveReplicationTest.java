@@ -85,7 +85,7 @@ class ArchiveReplicationTest {
 
         long storedBytes = sumBlockFileSizes(cluster.getArchiveHost(1, 1).getDisk());
         assertThat(sentBytes[0]).isLessThan(storedBytes * 105 / 100);
-        assertThat(sentBytes[0] * 1_000 / simulator.getTimeMs()).isGreaterThan(375_000 * 9 / 10);
+        assertThat(sentBytes[0] * 1_000 / simulator.getTimeMs()).isGreaterThan(375_000 * 92 / 100);
         assertThat(maxQueueDelayMs[0]).isLessThan(300);
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.archive.transfer;
 
+import org.jspecify.annotations.Nullable;
 import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.Chunk;
@@ -18,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * Paces the fetches from one node, so that they fill its link but build only a short queue in it. Reports, borrows and
  * Raft messages share that link, and wait behind whatever has already been sent.
  *
- * <p>The window follows the measured delivery rate times the minimum round trip plus a target queue delay. Confined
- * to the event loop.
+ * <p>The window follows the measured delivery rate times the minimum round trip plus a target queue delay. A burst of
+ * requests reveals the rate of the link in one round trip, which saves several of them on a long link. Confined to the event loop.
  */
 final class FetchWindow {
     private static final long MIN_WINDOW_BYTES = 24 << 10;
@@ -28,7 +29,8 @@ final class FetchWindow {
     /** Below this, scheduling delays of a busy machine would be mistaken for a queue. */
     private static final long MIN_TARGET_QUEUE_DELAY_MS = 40;
 
-    private static final long IDLE_TIMEOUT_MS = 500;
+    private static final long MIN_BURST_WAIT_MS = 20;
+private static final long IDLE_TIMEOUT_MS = 500;
     private static final long BASE_TIMEOUT_MS = 3_000;
 
     private record Request(Fetch fetch, int expectedSizeBytes, CompletableFuture<Chunk> result) {}
@@ -45,7 +47,11 @@ final class FetchWindow {
     private long minRoundTripMs = Long.MAX_VALUE;
     private long lastRoundTripMs;
     private long lastResponseTimeMs;
-    /** The window doubles each round trip, until a queue forms. */
+    private long burstTimeMs;
+private long burstBytes;
+private EventLoop.@Nullable Timer rampTimer;
+
+/** The window doubles each round trip, until a queue forms. */
     private boolean isSlowStart = true;
 
     FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source) {
@@ -79,7 +85,11 @@ final class FetchWindow {
         inFlightBytes += request.expectedSizeBytes();
         long flightSizeBytes = inFlightBytes;
         long sendTimeMs = loop.getMonotonicTimeMs();
-        long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
+        long precedingBytes = sendTimeMs - burstTimeMs <= 1 ? burstBytes : 0;
+burstTimeMs = sendTimeMs;
+// A first chunk may be short, or be sent late because its block has to be encoded.
+burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
+long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
         rpc.call(source, ArchiveRequest.newBuilder().setFetch(request.fetch()).build(), timeoutMs)
                 .whenComplete((response, failure) -> {
                     inFlightBytes -= request.expectedSizeBytes();
@@ -89,7 +99,8 @@ final class FetchWindow {
                                 request.expectedSizeBytes(),
                                 flightSizeBytes,
                                 elapsedMs - response.getChunk().getServiceTimeMs());
-                        request.result().complete(response.getChunk());
+                        measureBurst(precedingBytes, request.expectedSizeBytes());
+request.result().complete(response.getChunk());
                     } else {
                         if (elapsedMs >= timeoutMs) {
                             resetAfterTimeout();
@@ -116,12 +127,42 @@ final class FetchWindow {
                     isSlowStart ? windowBytes + sizeBytes : idealBytes, 2 * Math.max(flightSizeBytes, inFlightBytes));
             windowBytes = Math.clamp(grownBytes, windowBytes, MAX_WINDOW_BYTES);
         } else if (idealBytes < windowBytes) {
+stopRamp();
             // One late response moves the window a quarter of the way, so that a single pause does not close it.
             windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - (windowBytes - idealBytes) / 4);
         }
     }
 
-    private void restartMeasurement(long initialWindowBytes) {
+    /**
+ * The last response waited for the {@code precedingBytes} that were requested with it, which gives the link's rate.
+ * Any other delay only lowers that estimate, and a short wait is too noisy for one.
+ */
+private void measureBurst(long precedingBytes, int sizeBytes) {
+long waitMs = lastRoundTripMs - minRoundTripMs;
+if (rampTimer == null && precedingBytes > 0 && waitMs >= Math.max(MIN_BURST_WAIT_MS, minRoundTripMs / 8)) {
+long capacityBytes = Math.min(MAX_WINDOW_BYTES, precedingBytes * minRoundTripMs / waitMs);
+rampWindow(capacityBytes, sizeBytes, Math.ceilDiv(sizeBytes * waitMs, precedingBytes));
+}
+}
+
+/** Opens the window to {@code capacityBytes} at the link's rate, so that the new requests build no queue. */
+private void rampWindow(long capacityBytes, int stepBytes, long intervalMs) {
+rampTimer = windowBytes >= capacityBytes ? null : loop.schedule(intervalMs, () -> {
+windowBytes = Math.max(windowBytes, Math.min(capacityBytes, windowBytes + stepBytes));
+sendRequests();
+rampWindow(capacityBytes, stepBytes, intervalMs);
+});
+}
+
+private void stopRamp() {
+if (rampTimer != null) {
+rampTimer.cancel();
+rampTimer = null;
+}
+}
+
+private void restartMeasurement(long initialWindowBytes) {
+stopRamp();
         windowBytes = initialWindowBytes;
         minRoundTripMs = Long.MAX_VALUE;
         isSlowStart = true;
