@@ -91,7 +91,7 @@ public final class HubApi {
     }
 
     /** Passes the elements that follow {@code after} to {@code consumer}, in order, on some client's thread. */
-    public CompletableFuture<Void> scanList(
+    private CompletableFuture<Void> scanList(
             String path, String listName, @Nullable String after, Consumer<JsonNode> consumer) {
         String query = after == null ? "" : "&after=" + ApiClient.encodePathSegment(after);
         return send(Call.ofGet(path + "?limit=" + PAGE_SIZE + query)).thenCompose(page -> {
@@ -100,6 +100,14 @@ public final class HubApi {
                     ? scanList(path, listName, page.get("next").asString(), consumer)
                     : CompletableFuture.completedFuture(null);
         });
+    }
+
+    /** Passes every item to {@code consumer}, some twice, from several threads. The shards are read concurrently. */
+    public CompletableFuture<Void> scanItems(Consumer<JsonNode> consumer) {
+        return startAll(
+                chain.getShardCount(),
+                chain.getShardCount(),
+                shardIndex -> scanShardItems(shardIndex + "-", shardIndex + "-0", consumer));
     }
 
     /** Passes the operations of {@code store} in the positions after {@code after}, through {@code last}, to {@code consumer}. */
@@ -167,6 +175,18 @@ public final class HubApi {
                 () -> execute(call).required("lagging_store_count").asInt() == 0)) {
             throw new CommandException("stores still lag after " + PROPAGATION_TIMEOUT.toMinutes() + " minutes");
         }
+    }
+
+    /** A cursor of the item list starts with the index of its shard. */
+    private CompletableFuture<Void> scanShardItems(String cursorPrefix, String cursor, Consumer<JsonNode> consumer) {
+        return send(Call.ofGet("/v1/items?limit=" + PAGE_SIZE + "&after=" + cursor))
+                .thenCompose(page -> {
+                    page.required("items").forEach(consumer);
+                    String next = page.path("next").stringValue("");
+                    return next.startsWith(cursorPrefix)
+                            ? scanShardItems(cursorPrefix, next, consumer)
+                            : CompletableFuture.completedFuture(null);
+                });
     }
 
     private CompletableFuture<JsonNode> send(Call call, int requestNumber) {

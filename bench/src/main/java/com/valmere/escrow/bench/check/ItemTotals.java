@@ -34,7 +34,8 @@ public record ItemTotals(long[] balances, long[] sold) {
             if (index != null) {
                 long balance = item.required("on_hand").longValue()
                         - item.required("debt").longValue();
-                totals.add(index, balance, item.required("sold").longValue());
+                totals.balances[index] = balance;
+                totals.sold[index] = item.required("sold").longValue();
             }
         };
         HubApi hub = new HubApi(chain, 1);
@@ -43,7 +44,7 @@ public record ItemTotals(long[] balances, long[] sold) {
                                 + ApiClient.encodePathSegment(
                                         products.getFirst().sku())))
                         .thenAccept(consumer)
-                : hub.scanList("/v1/items", "items", null, consumer);
+                : hub.scanItems(consumer);
         return reading.thenApply(_ -> totals);
     }
 

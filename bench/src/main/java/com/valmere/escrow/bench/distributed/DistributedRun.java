@@ -42,6 +42,13 @@ public record DistributedRun(
         return saveState(INITIAL_STATE_FILE, false);
     }
 
+    /** The same without an audit, if nothing was sold since the final state of {@code earlierRun}. */
+    public Errors copyInitialState(ResultFiles earlierRun) throws IOException {
+        LedgerState state = earlierRun.readFile(FINAL_STATE_FILE, LedgerState.class);
+        files.writeFile(INITIAL_STATE_FILE, state);
+        return state.errors();
+    }
+
     /** Saves what the hubs hold after every load has ended. It may be repeated. */
     public Errors saveFinalState() throws IOException {
         return saveState(FINAL_STATE_FILE, true);
@@ -98,10 +105,10 @@ public record DistributedRun(
     }
 
     private Errors saveState(String name, boolean comparesSlices) throws IOException {
-        progress.accept("Reading the ledger's totals, and auditing.");
-        LedgerState state = LedgerState.read(chain, traffic.getProducts(), comparesSlices);
+
+        LedgerState state = LedgerState.read(chain, traffic.getProducts(), comparesSlices, progress);
         files.writeFile(name, state);
-        progress.accept("The hubs hold " + state.operationCounts() + " operations.");
+
         return state.errors();
     }
 }

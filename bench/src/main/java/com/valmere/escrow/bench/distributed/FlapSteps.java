@@ -18,10 +18,8 @@ public record FlapSteps(DistributedRun run, List<Integer> flappingStores) {
     private static final String INITIAL_FILE = "flap-initial";
     private static final String FINAL_FILE = "flap-final";
 
-    public Errors saveInitialState() throws IOException {
-        Errors errors = run.saveInitialState();
+    public void saveInitialSlices() throws IOException {
         saveFlapState(INITIAL_FILE);
-        return errors;
     }
 
     public Errors saveFinalState() throws IOException {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -27,13 +28,16 @@ record LedgerState(TotalsChecksum totals, List<Long> scarceBalances, List<Long> 
     private static final Duration SETTLE_INTERVAL = Duration.ofSeconds(1);
 
     /** Waits until the hubs have all that the stores recorded, and then reads the totals during an audit. */
-    static LedgerState read(Chain chain, List<Product> products, boolean comparesSlices) {
+    static LedgerState read(Chain chain, List<Product> products, boolean comparesSlices, Consumer<String> progress) {
         Errors errors = new Errors();
         if (!waitUntilSettled(chain)) {
             errors.add("stores were still disconnected or reporting after " + SETTLE_TIMEOUT.toSeconds() + " s");
         }
-        CompletableFuture<ItemTotals> reading = ItemTotals.startReading(chain, products);
+        progress.accept("Reading the ledger's totals, and auditing.");
+        CompletableFuture<ItemTotals> reading =
+                ItemTotals.startReading(chain, products).whenComplete((_, _) -> progress.accept("Read the totals."));
         AuditResult audit = chain.runAudit(comparesSlices);
+        progress.accept("The audit counts " + audit.operationCounts() + " operations at the hubs.");
         audit.findings().forEach(finding -> errors.add("audit: " + finding));
         ItemTotals totals = chain.await(reading);
         return new LedgerState(

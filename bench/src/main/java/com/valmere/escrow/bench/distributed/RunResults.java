@@ -112,7 +112,7 @@ public final class RunResults {
 
     /** Writes each group's latency by second from {@code originNs}, and each generator's over the measured window. */
     public void writeTables(Map<String, Measurements> groups, long originNs) throws IOException {
-        String columns = "sales,p50_ms,p99_ms,max_ms,refusals,borrows,max_send_delay_ms";
+        String columns = "sales,p50_ms,p99_ms,max_ms,refusals,borrows,mean_send_delay_ms,max_send_delay_ms";
         List<String> seconds = new ArrayList<>(List.of("group,second," + columns));
         long originSecond = TimeUnit.NANOSECONDS.toSeconds(originNs);
         new TreeMap<>(groups)
@@ -169,13 +169,14 @@ public final class RunResults {
     private static String formatInterval(TimeSeries.Interval interval) {
         return String.format(
                 Locale.ROOT,
-                "%d,%.1f,%.1f,%.1f,%d,%d,%.1f",
+                "%d,%.1f,%.1f,%.1f,%d,%d,%.2f,%.1f",
                 interval.countSales(),
                 interval.getPercentileMs(50),
                 interval.getPercentileMs(99),
                 interval.getPercentileMs(100),
                 interval.getRefusalCount(),
                 interval.getBorrowCount(),
+                interval.computeMeanSendDelayMs(),
                 interval.getMaxSendDelayUs() / 1_000.0);
     }
 }

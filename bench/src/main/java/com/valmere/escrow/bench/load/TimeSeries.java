@@ -24,6 +24,9 @@ public record TimeSeries(Map<Long, Interval> seconds) {
         @JsonProperty
         private long maxSendDelayUs;
 
+        @JsonProperty
+        private long totalSendDelayUs;
+
         public long countSales() {
             return latenciesUs.getTotalCount();
         }
@@ -41,6 +44,10 @@ public record TimeSeries(Map<Long, Interval> seconds) {
             return maxSendDelayUs;
         }
 
+        public double computeMeanSendDelayMs() {
+            return (double) totalSendDelayUs / 1_000 / (double) Math.max(1, countSales());
+        }
+
         public double getPercentileMs(double percentile) {
             return latenciesUs.getValueAtPercentile(percentile) / 1_000.0;
         }
@@ -49,6 +56,7 @@ public record TimeSeries(Map<Long, Interval> seconds) {
             latenciesUs.add(other.latenciesUs);
             refusalCount += other.refusalCount;
             borrowCount += other.borrowCount;
+            totalSendDelayUs += other.totalSendDelayUs;
             maxSendDelayUs = Math.max(maxSendDelayUs, other.maxSendDelayUs);
         }
     }
@@ -73,7 +81,9 @@ public record TimeSeries(Map<Long, Interval> seconds) {
         interval.latenciesUs.recordValue(TimeUnit.NANOSECONDS.toMicros(answeredNs - intendedNs));
         interval.refusalCount += outcome.isAccepted() ? 0 : 1;
         interval.borrowCount += outcome.hasWaitedForBorrow() ? 1 : 0;
-        interval.maxSendDelayUs = Math.max(interval.maxSendDelayUs, TimeUnit.NANOSECONDS.toMicros(sentNs - intendedNs));
+        long sendDelayUs = TimeUnit.NANOSECONDS.toMicros(sentNs - intendedNs);
+        interval.totalSendDelayUs += sendDelayUs;
+        interval.maxSendDelayUs = Math.max(interval.maxSendDelayUs, sendDelayUs);
     }
 
     void addAll(TimeSeries other) {

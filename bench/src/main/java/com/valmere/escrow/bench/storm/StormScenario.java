@@ -34,7 +34,8 @@ public record StormScenario(long operationCount, Duration warmup, Duration durat
         StormSteps steps = new StormSteps(chain, run, cutStores);
         run.importTraffic();
         steps.importDemand(operationCount);
-        steps.prepareChain();
+        steps.stockPlantedItems();
+        run.saveInitialState();
 
         faults.cutLinks(chain, cutStores);
         run.progress()

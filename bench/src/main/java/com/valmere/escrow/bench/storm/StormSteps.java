@@ -29,7 +29,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The steps of a storm, in the order in which they run. Between {@link #prepareChain} and {@link #writeBacklogs},
+ * The steps of a storm, in the order in which they run. Between {@link #stockPlantedItems} and {@link #writeBacklogs},
  * something else cuts the stores off; it heals them during {@link #runLoad} and {@link #watchRecovery}.
  */
 public final class StormSteps {
@@ -80,9 +80,8 @@ public final class StormSteps {
         hub.waitForPropagation();
     }
 
-    public Errors prepareChain() throws IOException {
+    public void stockPlantedItems() {
         overruns.createItems();
-        return run.saveInitialState();
     }
 
     /**

@@ -28,14 +28,12 @@ final class FlapStepCommands {
             footer = "  escrow bench flap prepare" + COMMON_OPTIONS)
     static final class Prepare extends FlapStep {
         @Mixin
-        private ImportOption importOption;
+        private PrepareOptions prepare;
 
         @Override
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
             FlapSteps steps = new FlapSteps(run, cut.listStores(chain));
-            Figures figures = importOption.importTraffic(run);
-            figures.getErrors().addAll(steps.saveInitialState());
-            return figures;
+            return prepare.prepareChain(run, steps::saveInitialSlices);
         }
     }
 

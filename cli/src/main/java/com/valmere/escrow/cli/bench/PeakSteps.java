@@ -22,13 +22,11 @@ final class PeakSteps {
             footer = "  escrow bench peak prepare --dir chain --results run1")
     static final class Prepare extends StepCommand {
         @Mixin
-        private ImportOption importOption;
+        private PrepareOptions prepare;
 
         @Override
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
-            Figures figures = importOption.importTraffic(run);
-            figures.getErrors().addAll(run.saveInitialState());
-            return figures;
+            return prepare.prepareChain(run, () -> {});
         }
     }
 

@@ -4,11 +4,15 @@ import com.valmere.escrow.bench.chain.Hosts;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.distributed.ResultFiles;
 import com.valmere.escrow.bench.scenario.Figures;
+import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.traffic.OperationMix;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -17,18 +21,31 @@ abstract class StepCommand extends ScenarioCommand {
     @Mixin
     private RunOptions options;
 
-    /** The option of every {@code prepare}. */
-    static final class ImportOption {
+    /** The options of every {@code prepare}. */
+    static final class PrepareOptions {
         @Option(names = "--skip-import", description = "An earlier run has imported the same catalog and accounts.")
         private boolean skipsImport;
 
-        Figures importTraffic(DistributedRun run) {
-            Figures figures = createFigures("prepare", run, new Errors());
+        @Option(
+                names = "--after",
+                paramLabel = "DIR",
+                description =
+                        "The results of a run whose 'check' ran here, if nothing was sold since. Saves the import and the audit.")
+        private @Nullable Path earlierResultDirectory;
+
+        /** Imports, runs the scenario's own {@code preparation}, and saves what the hubs hold. */
+        Figures prepareChain(DistributedRun run, IoTask preparation) throws IOException {
             long startNs = run.chain().getTimeNs();
-            if (!skipsImport) {
+            if (!skipsImport && earlierResultDirectory == null) {
                 run.importTraffic();
             }
-            figures.putDecimal("import_s", (run.chain().getTimeNs() - startNs) / 1e9);
+            double importSeconds = (run.chain().getTimeNs() - startNs) / 1e9;
+            preparation.run();
+            Errors errors = earlierResultDirectory == null
+                    ? run.saveInitialState()
+                    : run.copyInitialState(new ResultFiles(earlierResultDirectory));
+            Figures figures = createFigures("prepare", run, errors);
+            figures.putDecimal("import_s", importSeconds);
             return figures;
         }
     }

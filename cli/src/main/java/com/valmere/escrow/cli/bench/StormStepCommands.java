@@ -58,7 +58,7 @@ final class StormStepCommands {
             footer = "  escrow bench storm prepare" + COMMON_OPTIONS)
     static final class Prepare extends StormStep {
         @Mixin
-        private ImportOption importOption;
+        private PrepareOptions prepare;
 
         @Option(
                 names = "--skip-demand",
@@ -72,12 +72,12 @@ final class StormStepCommands {
         @Override
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
             StormSteps steps = createSteps(chain, run);
-            Figures figures = importOption.importTraffic(run);
-            if (!skipsDemand) {
-                steps.importDemand(backlog.operationCount);
-            }
-            figures.getErrors().addAll(steps.prepareChain());
-            return figures;
+            return prepare.prepareChain(run, () -> {
+                if (!skipsDemand) {
+                    steps.importDemand(backlog.operationCount);
+                }
+                steps.stockPlantedItems();
+            });
         }
     }
 

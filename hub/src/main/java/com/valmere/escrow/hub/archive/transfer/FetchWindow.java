@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.transfer;
 
-import org.jspecify.annotations.Nullable;
 import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.Chunk;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the fetches from one node, so that they fill its link but build only a short queue in it. Reports, borrows and
@@ -30,7 +30,7 @@ final class FetchWindow {
     private static final long MIN_TARGET_QUEUE_DELAY_MS = 40;
 
     private static final long MIN_BURST_WAIT_MS = 20;
-private static final long IDLE_TIMEOUT_MS = 500;
+    private static final long IDLE_TIMEOUT_MS = 500;
     private static final long BASE_TIMEOUT_MS = 3_000;
 
     private record Request(Fetch fetch, int expectedSizeBytes, CompletableFuture<Chunk> result) {}
@@ -48,10 +48,10 @@ private static final long IDLE_TIMEOUT_MS = 500;
     private long lastRoundTripMs;
     private long lastResponseTimeMs;
     private long burstTimeMs;
-private long burstBytes;
-private EventLoop.@Nullable Timer rampTimer;
+    private long burstBytes;
+    private EventLoop.@Nullable Timer rampTimer;
 
-/** The window doubles each round trip, until a queue forms. */
+    /** The window doubles each round trip, until a queue forms. */
     private boolean isSlowStart = true;
 
     FetchWindow(EventLoop loop, Rpc<ArchiveRequest, ArchiveResponse> rpc, NodeId source) {
@@ -86,10 +86,10 @@ private EventLoop.@Nullable Timer rampTimer;
         long flightSizeBytes = inFlightBytes;
         long sendTimeMs = loop.getMonotonicTimeMs();
         long precedingBytes = sendTimeMs - burstTimeMs <= 1 ? burstBytes : 0;
-burstTimeMs = sendTimeMs;
-// A first chunk may be short, or be sent late because its block has to be encoded.
-burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
-long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
+        burstTimeMs = sendTimeMs;
+        // A first chunk may be short, or be sent late because its block has to be encoded.
+        burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
+        long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
         rpc.call(source, ArchiveRequest.newBuilder().setFetch(request.fetch()).build(), timeoutMs)
                 .whenComplete((response, failure) -> {
                     inFlightBytes -= request.expectedSizeBytes();
@@ -100,7 +100,7 @@ long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
                                 flightSizeBytes,
                                 elapsedMs - response.getChunk().getServiceTimeMs());
                         measureBurst(precedingBytes, request.expectedSizeBytes());
-request.result().complete(response.getChunk());
+                        request.result().complete(response.getChunk());
                     } else {
                         if (elapsedMs >= timeoutMs) {
                             resetAfterTimeout();
@@ -127,42 +127,44 @@ request.result().complete(response.getChunk());
                     isSlowStart ? windowBytes + sizeBytes : idealBytes, 2 * Math.max(flightSizeBytes, inFlightBytes));
             windowBytes = Math.clamp(grownBytes, windowBytes, MAX_WINDOW_BYTES);
         } else if (idealBytes < windowBytes) {
-stopRamp();
+            stopRamp();
             // One late response moves the window a quarter of the way, so that a single pause does not close it.
             windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - (windowBytes - idealBytes) / 4);
         }
     }
 
     /**
- * The last response waited for the {@code precedingBytes} that were requested with it, which gives the link's rate.
- * Any other delay only lowers that estimate, and a short wait is too noisy for one.
- */
-private void measureBurst(long precedingBytes, int sizeBytes) {
-long waitMs = lastRoundTripMs - minRoundTripMs;
-if (rampTimer == null && precedingBytes > 0 && waitMs >= Math.max(MIN_BURST_WAIT_MS, minRoundTripMs / 8)) {
-long capacityBytes = Math.min(MAX_WINDOW_BYTES, precedingBytes * minRoundTripMs / waitMs);
-rampWindow(capacityBytes, sizeBytes, Math.ceilDiv(sizeBytes * waitMs, precedingBytes));
-}
-}
+     * The last response waited for the {@code precedingBytes} that were requested with it, which gives the link's rate.
+     * Any other delay only lowers that estimate, and a short wait is too noisy for one.
+     */
+    private void measureBurst(long precedingBytes, int sizeBytes) {
+        long waitMs = lastRoundTripMs - minRoundTripMs;
+        if (rampTimer == null && precedingBytes > 0 && waitMs >= Math.max(MIN_BURST_WAIT_MS, minRoundTripMs / 8)) {
+            long capacityBytes = Math.min(MAX_WINDOW_BYTES, precedingBytes * minRoundTripMs / waitMs);
+            rampWindow(capacityBytes, sizeBytes, Math.ceilDiv(sizeBytes * waitMs, precedingBytes));
+        }
+    }
 
-/** Opens the window to {@code capacityBytes} at the link's rate, so that the new requests build no queue. */
-private void rampWindow(long capacityBytes, int stepBytes, long intervalMs) {
-rampTimer = windowBytes >= capacityBytes ? null : loop.schedule(intervalMs, () -> {
-windowBytes = Math.max(windowBytes, Math.min(capacityBytes, windowBytes + stepBytes));
-sendRequests();
-rampWindow(capacityBytes, stepBytes, intervalMs);
-});
-}
+    /** Opens the window to {@code capacityBytes} at the link's rate, so that the new requests build no queue. */
+    private void rampWindow(long capacityBytes, int stepBytes, long intervalMs) {
+        rampTimer = windowBytes >= capacityBytes
+                ? null
+                : loop.schedule(intervalMs, () -> {
+                    windowBytes = Math.max(windowBytes, Math.min(capacityBytes, windowBytes + stepBytes));
+                    sendRequests();
+                    rampWindow(capacityBytes, stepBytes, intervalMs);
+                });
+    }
 
-private void stopRamp() {
-if (rampTimer != null) {
-rampTimer.cancel();
-rampTimer = null;
-}
-}
+    private void stopRamp() {
+        if (rampTimer != null) {
+            rampTimer.cancel();
+            rampTimer = null;
+        }
+    }
 
-private void restartMeasurement(long initialWindowBytes) {
-stopRamp();
+    private void restartMeasurement(long initialWindowBytes) {
+        stopRamp();
         windowBytes = initialWindowBytes;
         minRoundTripMs = Long.MAX_VALUE;
         isSlowStart = true;
