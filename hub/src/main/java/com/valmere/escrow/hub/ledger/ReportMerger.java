@@ -76,7 +76,7 @@ record ReportMerger(
         session.stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
         for (Report report : reports) {
-            KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, new LongAVLTreeSet()));
+            KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, true, new LongAVLTreeSet()));
             report.getSupplierChargesList().stream()
                     .filter(charge -> !records.actions.hasCharge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
@@ -143,7 +143,7 @@ record ReportMerger(
             KeySumsReader.forEach(
                     report.getSums(),
                     keys -> table.prefetch(keys, session),
-                    sum -> refillIfUsed(applySum(session, sum, claimedKeys), session, sum, isNewEpoch));
+                    sum -> refillIfUsed(applySum(session, sum, isNewEpoch, claimedKeys), session, sum, isNewEpoch));
             workCounts.mergedEntryCount += report.getSums().getKeyDeltasCount();
         }
         if (isNewEpoch) {
@@ -165,7 +165,7 @@ record ReportMerger(
     }
 
     /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
-    private Escrow applySum(Session session, KeySum sum, LongSortedSet overdrawnKeys) {
+    private Escrow applySum(Session session, KeySum sum, boolean isBacklog, LongSortedSet overdrawnKeys) {
         Escrow escrow = accounts.getOrPark(sum.key);
         long heldChange = sum.retained - sum.spent - sum.released;
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
@@ -180,6 +180,10 @@ record ReportMerger(
             item.addSold(sold);
             if (sold > 0) {
                 item.getDemand().addSales(session, sold, clock.getElapsedMs());
+            }
+            // Hours of backlog would make an ordinary item look like a flash sale, and shrink its slices everywhere.
+            if (sold > 0 && !isBacklog) {
+                item.getDemand().addRecentSales(sold, clock.getElapsedMs());
             }
         }
         if (isOverdrawn && escrow.getPool() < 0) {

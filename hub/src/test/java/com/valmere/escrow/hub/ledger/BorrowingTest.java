@@ -35,6 +35,23 @@ class BorrowingTest {
     }
 
     @Test
+    void aBacklogDoesNotMakeAnItemLookScarce() {
+        long key = chain.importItem(600_000);
+        chain.converge();
+        chain.cut(first);
+        for (int i = 0; i < 30; i++) {
+            second.spend(key, 1);
+            chain.converge();
+        }
+        first.spend(key, 100_000);
+
+        chain.heal(first);
+        chain.converge();
+
+        assertThat(third.getSlice(key)).isEqualTo(100_000);
+    }
+
+    @Test
     void oneStoreSellsTheWholeStockWhereverItLies() {
         long key = chain.addEvenlySplitItem(30);
 

@@ -123,6 +123,26 @@ class ArchiveReplicationTest {
     }
 
     @Test
+    void encodesABacklogDuringTheCutAndReplacesADamagedBlock() throws IOException {
+        cluster.getLog(1).appendEvents(1_000);
+        cluster.awaitAllHubs(1);
+        SimulatedNetwork.Cut cut = getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
+        cluster.getLog(1).appendEvents(200_000);
+        cluster.simulator.runFor(20_000);
+        SimulatedDisk disk = cluster.simulator.getHost(NodeId.ofStore(1, 1)).getDisk();
+        disk.flipBit(disk.listAllPaths().getFirst(), 8_000);
+        long readPositionCount = cluster.getLog(1).getReadPositionCount();
+
+        cut.heal();
+        cluster.awaitAllHubs(1);
+        cluster.simulator.runFor(3_000);
+
+        assertThat(cluster.getLog(1).getReadPositionCount() - readPositionCount).isLessThan(70_000);
+        assertThat(disk.listAllPaths()).isEmpty();
+        cluster.assertCompleteHistory(2, 1);
+    }
+
+    @Test
     void finishesOverALinkThatIsNeverUpLongEnoughForOneBlock() {
         getNetwork()
                 .setConditions((sender, recipient) -> isStoreLink(sender, recipient)

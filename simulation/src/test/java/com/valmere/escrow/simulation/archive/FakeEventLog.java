@@ -19,6 +19,7 @@ final class FakeEventLog implements HistorySource {
     static final int ITEM_COUNT = 5_000;
 
     private long lastPosition;
+    private long readPositionCount;
 
     void appendEvents(long count) {
         lastPosition += count;
@@ -30,7 +31,17 @@ final class FakeEventLog implements HistorySource {
     }
 
     @Override
+    public long getArchivedPosition() {
+        return 0;
+    }
+
+    long getReadPositionCount() {
+        return readPositionCount;
+    }
+
+    @Override
     public void readOperations(long afterPosition, long endPosition, Consumer<RecordedOperation> consumer) {
+        readPositionCount += endPosition - afterPosition;
         listSalePositions(afterPosition, endPosition)
                 .mapToObj(FakeEventLog::createSale)
                 .forEach(consumer);

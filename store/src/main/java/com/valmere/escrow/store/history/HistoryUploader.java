@@ -1,7 +1,6 @@
 package com.valmere.escrow.store.history;
 
 import com.valmere.escrow.protocol.block.Block;
-import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.Chunk;
@@ -13,7 +12,6 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -25,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The store's end of the archive protocol: announces the last position to the gateway, and serves its fetches.
  *
  * <p>The hub holds the cursor and paces the transfer, so a new leader has nothing to recover. Confined to the event
- * loop; blocks are read and encoded in the background.
+ * loop.
  */
 public final class HistoryUploader {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryUploader.class);
@@ -34,12 +32,15 @@ public final class HistoryUploader {
     private static final long IDLE_ANNOUNCE_INTERVAL_MS = 10_000;
 
     private static final long ANNOUNCE_TIMEOUT_MS = 15_000;
-    private static final int READ_STEP_POSITIONS = 1_024;
+
+    /** A backlog that no hub has fetched from for this long means a cut. */
+    private static final long FETCH_TIMEOUT_MS = 5_000;
     /** The depth of a hub's pipeline. */
     private static final int MAX_CACHED_BLOCK_COUNT = 3;
 
     private final NodeContext context;
     private final HistorySource source;
+    private final HistoryBlocks blocks;
     private final Supplier<NodeId> gateway;
     private final LongConsumer onArchived;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
@@ -51,12 +52,14 @@ public final class HistoryUploader {
 
     private long archivedPosition;
     private long lastAnnounceTimeMs;
+    private long lastFetchTimeMs;
 
     /** @param onArchived gets, while started, each higher position that two hubs have fsynced */
     public HistoryUploader(
             NodeContext context, HistorySource source, Supplier<NodeId> gateway, LongConsumer onArchived) {
         this.context = context;
         this.source = source;
+        this.blocks = new HistoryBlocks(context, source);
         this.gateway = gateway;
         this.onArchived = onArchived;
         this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
@@ -67,6 +70,7 @@ public final class HistoryUploader {
     public void start() {
         if (announceTimer == null) {
             archivedPosition = 0;
+            lastFetchTimeMs = context.loop().getMonotonicTimeMs();
             announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::announceIfDue);
         }
     }
@@ -76,11 +80,15 @@ public final class HistoryUploader {
             announceTimer.cancel();
             announceTimer = null;
             blockByAfterPosition.clear();
+            blocks.discardBlocks(Long.MAX_VALUE);
         }
     }
 
     private void announceIfDue() {
         long nowMs = context.loop().getMonotonicTimeMs();
+        if (nowMs - lastFetchTimeMs >= FETCH_TIMEOUT_MS) {
+            blocks.prepareBlock(Math.max(archivedPosition, source.getArchivedPosition()));
+        }
         long lastPosition = source.getLastPosition();
         if (lastPosition <= archivedPosition && nowMs - lastAnnounceTimeMs < IDLE_ANNOUNCE_INTERVAL_MS) {
             return;
@@ -99,6 +107,7 @@ public final class HistoryUploader {
         if (announceTimer != null && position > archivedPosition) {
             archivedPosition = position;
             blockByAfterPosition.keySet().removeIf(afterPosition -> afterPosition < position);
+            blocks.discardBlocks(position);
             onArchived.accept(position);
         }
     }
@@ -114,6 +123,7 @@ public final class HistoryUploader {
                     new UnavailableException(context.id() + " serves no block after " + fetch.getAfterPosition()));
         }
         long startTimeMs = context.loop().getMonotonicTimeMs();
+        lastFetchTimeMs = startTimeMs;
         return getBlock(fetch.getAfterPosition()).thenApply(block -> {
             Chunk chunk = block.createChunk(fetch, context.loop().getMonotonicTimeMs() - startTimeMs);
             return ArchiveResponse.newBuilder().setChunk(chunk).build();
@@ -123,9 +133,7 @@ public final class HistoryUploader {
     private CompletableFuture<Block> getBlock(long afterPosition) {
         CompletableFuture<Block> block = blockByAfterPosition.get(afterPosition);
         if (block == null || block.isCompletedExceptionally()) {
-            long lastPosition = source.getLastPosition();
-            long readPosition = source.skipGap(afterPosition);
-            block = context.loop().runInBackground(() -> encodeBlock(afterPosition, readPosition, lastPosition));
+            block = blocks.getBlock(afterPosition);
             block.exceptionally(failure -> {
                 LOG.warn("Cannot read the history after position {}: {}", afterPosition, failure.toString());
                 return null;
@@ -136,20 +144,5 @@ public final class HistoryUploader {
             }
         }
         return block;
-    }
-
-    private Block encodeBlock(long afterPosition, long readPosition, long lastPosition) throws IOException {
-        BlockEncoder encoder = new BlockEncoder(context.id().group(), afterPosition);
-        for (long position = readPosition; position < lastPosition; position += READ_STEP_POSITIONS) {
-            source.readOperations(position, Math.min(position + READ_STEP_POSITIONS, lastPosition), recorded -> {
-                if (!encoder.isFull()) {
-                    encoder.add(recorded);
-                }
-            });
-            if (encoder.isFull()) {
-                return encoder.finish(encoder.getLastPosition());
-            }
-        }
-        return encoder.finish(lastPosition);
     }
 }

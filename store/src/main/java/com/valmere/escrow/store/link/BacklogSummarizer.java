@@ -18,16 +18,16 @@ final class BacklogSummarizer {
     private final NodeContext context;
     private final StoreState state;
     private final Supplier<ReportBuilder> builderFactory;
-    private final int stepEventCount;
+    private final ReportSettings settings;
     private @Nullable BacklogSummary summary;
     private boolean isBuilding;
 
     BacklogSummarizer(
-            NodeContext context, StoreState state, Supplier<ReportBuilder> builderFactory, int stepEventCount) {
+            NodeContext context, StoreState state, Supplier<ReportBuilder> builderFactory, ReportSettings settings) {
         this.context = context;
         this.state = state;
         this.builderFactory = builderFactory;
-        this.stepEventCount = stepEventCount;
+        this.settings = settings;
     }
 
     @Nullable
@@ -35,15 +35,16 @@ final class BacklogSummarizer {
         return summary;
     }
 
-    /** Extends the summary if it lacks a whole step. No partitioned session has reported past {@code reportedPosition}. */
-    void extendSummary(long reportedPosition) {
-        if (summary != null && summary.startPosition() < reportedPosition) {
+    /** Extends the summary if it lacks a whole step. {@code cursor} is the highest known of a partitioned session. */
+    void extendSummary(long cursor) {
+        if (summary != null && summary.startPosition() < cursor) {
             summary = null;
         }
-        long startPosition = summary == null ? reportedPosition : summary.startPosition();
-        long endPosition = summary == null ? reportedPosition : summary.endPosition();
+        // A summary is useless if it starts before the real cursor, which a new leader knows only as of a while ago.
+        long startPosition = summary == null ? cursor + settings.maxUnstagedEventCount() : summary.startPosition();
+        long endPosition = summary == null ? startPosition : summary.endPosition();
         boolean isFull = summary != null && summary.isFull();
-        if (isBuilding || isFull || state.getLog().getPosition() - endPosition < stepEventCount) {
+        if (isBuilding || isFull || state.getLog().getPosition() - endPosition < settings.maxRegularEventCount()) {
             return;
         }
         ReportBuilder builder = builderFactory.get();

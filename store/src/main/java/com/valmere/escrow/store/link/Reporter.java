@@ -61,8 +61,7 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
-        this.summarizer =
-                new BacklogSummarizer(context, state, this::createEmptyBuilder, settings.maxRegularEventCount());
+        this.summarizer = new BacklogSummarizer(context, state, this::createEmptyBuilder, settings);
         this.streams = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new Stream(shard, state.getSession(shard).getMergedPosition()))
                 .toList();

@@ -26,14 +26,17 @@ public final class Demand {
         this.item = item;
     }
 
-    /** Records that one report of {@code holder} sold {@code quantity}. */
+    /** Adds to the daily sums. */
     public void addSales(Holder holder, long quantity, long nowMs) {
         if (getTotal() == 0) {
             set(DECAYED_AT_MS, nowMs);
         }
         decayDailySums(nowMs);
         setUnits(holder, getUnits(holder) + (double) quantity);
+    }
 
+    /** Adds one report to the sums of the last minute. */
+    public void addRecentSales(long quantity, long nowMs) {
         double recentDecay = getRecentDecay(nowMs);
         set(RECENT_UNITS, get(RECENT_UNITS) * recentDecay + (double) quantity);
         set(RECENT_REPORTS, get(RECENT_REPORTS) * recentDecay + 1);

@@ -1,0 +1,158 @@
+package com.valmere.escrow.store.history;
+
+import com.google.protobuf.UnsafeByteOperations;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.NodeContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns the event log into history blocks. During a cut it prepares them as files, so that the heal costs the tills no
+ * CPU. The files are a cache: they are never synced, and a block whose file is damaged is encoded again. Confined to the
+ * event loop; all file access and encoding run in the background.
+ */
+final class HistoryBlocks {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryBlocks.class);
+    private static final String DIRECTORY_NAME = "history-cache";
+    private static final int READ_STEP_POSITIONS = 1_024;
+
+    /** A little more than a full block holds. */
+    private static final int MIN_PREPARED_POSITION_COUNT = 36_000;
+
+    private final NodeContext context;
+    private final HistorySource source;
+
+    /** The position that each prepared block follows. */
+    private final NavigableSet<Long> afterPositions = new TreeSet<>();
+
+    private long preparedPosition;
+    private boolean isPreparing;
+
+    /** Deletes the files of an earlier process. */
+    HistoryBlocks(NodeContext context, HistorySource source) {
+        this.context = context;
+        this.source = source;
+        deleteFiles(Disk::listFiles);
+    }
+
+    /** Returns a block of the operations that follow {@code afterPosition}. */
+    CompletableFuture<Block> getBlock(long afterPosition) {
+        // A block that ends where a prepared one starts lets the hub's next fetch find that one.
+        Long nextAfterPosition = afterPositions.higher(afterPosition);
+        long sourcePosition = source.getLastPosition();
+        long lastPosition = nextAfterPosition == null ? sourcePosition : nextAfterPosition;
+        long readPosition = source.skipGap(afterPosition);
+        boolean isPrepared = afterPositions.contains(afterPosition);
+        return context.loop().runInBackground(() -> {
+            if (isPrepared) {
+                try {
+                    return readBlock(afterPosition);
+                } catch (IOException e) {
+                    LOGGER.warn("Encoding the block after position {} again: {}", afterPosition, e.toString());
+                }
+            }
+            return encodeBlock(afterPosition, readPosition, lastPosition);
+        });
+    }
+
+    /** Prepares one more block of what follows {@code archivedPosition}, if the log has enough for one. */
+    void prepareBlock(long archivedPosition) {
+        long afterPosition = Math.max(archivedPosition, preparedPosition);
+        long lastPosition = source.getLastPosition();
+        long readPosition = source.skipGap(afterPosition);
+        if (isPreparing || lastPosition - readPosition < MIN_PREPARED_POSITION_COUNT) {
+            return;
+        }
+        isPreparing = true;
+        context.loop()
+                .runInBackground(() -> writeBlock(encodeBlock(afterPosition, readPosition, lastPosition)))
+                .whenComplete((blockLastPosition, failure) -> {
+                    isPreparing = false;
+                    preparedPosition = failure == null ? blockLastPosition : lastPosition;
+                    afterPositions.add(afterPosition);
+                    if (failure != null) {
+                        LOGGER.warn(
+                                "Cannot prepare the block after position {}: {}", afterPosition, failure.toString());
+                    }
+                });
+    }
+
+    /** Deletes the prepared blocks that start before {@code position}. */
+    void discardBlocks(long position) {
+        NavigableSet<Long> discarded = afterPositions.headSet(position, false);
+        if (!discarded.isEmpty()) {
+            List<String> names =
+                    discarded.stream().map(HistoryBlocks::getFileName).toList();
+            discarded.clear();
+            preparedPosition = afterPositions.isEmpty() ? 0 : preparedPosition;
+            deleteFiles(_ -> names);
+        }
+    }
+
+    private Block encodeBlock(long afterPosition, long readPosition, long lastPosition) throws IOException {
+        BlockEncoder encoder = new BlockEncoder(context.id().group(), afterPosition);
+        for (long position = readPosition; position < lastPosition; position += READ_STEP_POSITIONS) {
+            source.readOperations(position, Math.min(position + READ_STEP_POSITIONS, lastPosition), recorded -> {
+                if (!encoder.isFull()) {
+                    encoder.add(recorded);
+                }
+            });
+            if (encoder.isFull()) {
+                return encoder.finish(encoder.getLastPosition());
+            }
+        }
+        return encoder.finish(lastPosition);
+    }
+
+    private long writeBlock(Block block) throws IOException {
+        try (DiskFile file = openDirectory().openFile(getFileName(block.getAfterPosition()))) {
+            file.truncate(0);
+            file.write(0, block.getBytes().asReadOnlyByteBuffer());
+        }
+        return block.getLastPosition();
+    }
+
+    private Block readBlock(long afterPosition) throws IOException {
+        try (DiskFile file = openDirectory().openFile(getFileName(afterPosition))) {
+            ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(file.getSize(), Block.MAX_SIZE_BYTES));
+            file.read(0, bytes);
+            return Block.parse(UnsafeByteOperations.unsafeWrap(bytes.array()));
+        }
+    }
+
+    private interface FileSelector {
+        List<String> selectFiles(Disk directory) throws IOException;
+    }
+
+    private void deleteFiles(FileSelector selector) {
+        context.loop()
+                .runInBackground(() -> {
+                    Disk directory = openDirectory();
+                    for (String name : selector.selectFiles(directory)) {
+                        directory.delete(name);
+                    }
+                    return true;
+                })
+                .exceptionally(failure -> {
+                    LOGGER.warn("Cannot delete files in {}: {}", DIRECTORY_NAME, failure.toString());
+                    return false;
+                });
+    }
+
+    private Disk openDirectory() throws IOException {
+        return context.disk().openDirectory(DIRECTORY_NAME);
+    }
+
+    private static String getFileName(long afterPosition) {
+        return afterPosition + ".block";
+    }
+}
