@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The JDK's ahead-of-time cache for node processes: their classes, linked, and a list of their hot methods. All nodes
+ * The JDK's ahead-of-time cache for node processes: their classes, parsed and linked. All nodes
  * of a machine map one file. It is valid for one JDK and one set of jars, and is created by a {@link TrainingRun} when
  * the first node starts. A node runs without it too, at a higher cost: see journal/store-process-cost.md.
  */
@@ -91,9 +91,9 @@ final class AotCache {
         command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", Installation.getClassPath()));
         command.add(TrainingRun.class.getName());
         command.addAll(javaCommand);
-        // A node compiles at its start what the recorded process compiled, and with the same compiler. Level 3 leaves
-        // the optimizing compiler for the methods that a high load makes hot.
-        command.addAll(List.of("-XX:TieredStopAtLevel=3", "-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + outputFile));
+        // Method profiles would cost each node 5 MiB, and shorten only its first minute of sales.
+        command.add("-XX:-AOTRecordTraining");
+        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + outputFile));
         command.addAll(List.of("-cp", Installation.joinClassPath(jars), TrainingStore.class.getName()));
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

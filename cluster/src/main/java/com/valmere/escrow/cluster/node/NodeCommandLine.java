@@ -31,7 +31,7 @@ public final class NodeCommandLine {
             "-XX:+UseSerialGC",
             "-Xms16m",
             // YoungGenerationSizer moves between these two sizes.
-            "-XX:NewSize=8m",
+            "-XX:NewSize=4m",
             "-XX:MaxNewSize=128m",
             "-XX:NewRatio=4",
             "-Xmx640m",
@@ -48,8 +48,6 @@ public final class NodeCommandLine {
             "-XX:CICompilerCount=2",
             // A store wakes with cold caches, where optimized code halves the time of a sale. These thresholds compile
             // the sale path within a minute at the usual rate.
-            "-XX:Tier0ProfileDelayFactor=1",
-            "-XX:Tier2ProfileDelayFactor=1",
             "-XX:Tier2InvokeNotifyFreqLog=8",
             "-XX:Tier3InvokeNotifyFreqLog=8",
             "-XX:Tier4InvocationThreshold=1000",
@@ -66,9 +64,7 @@ public final class NodeCommandLine {
             "-XX:MaxGCPauseMillis=20",
             "-XX:ParallelGCThreads=4",
             "-Xms64m",
-            "-XX:MaxRAMPercentage=50",
-            // The cache's compilation plan is a store's, and would delay the optimizing compiler.
-            "-XX:-AOTReplayTraining");
+            "-XX:MaxRAMPercentage=50");
 
     private NodeCommandLine() {}
 

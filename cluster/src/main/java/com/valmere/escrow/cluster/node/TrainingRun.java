@@ -34,10 +34,10 @@ final class TrainingRun {
             Stream.concat(HUB_NODES.stream(), STORE_NODES.stream()).toList();
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
     private static final int ITEM_COUNT = 300;
-    private static final int SALE_COUNT = 450;
+    private static final int SALE_COUNT = 60;
     private static final int LINE_COUNT = 8;
 
-    /** Frequent reports make their code hot within the short run. */
+    /** Frequent reports keep the run short. */
     private static final Timeouts TIMEOUTS = new Timeouts(10, 30_000, 30_000, 30_000, 1_000);
 
     private TrainingRun() {}
