@@ -48,23 +48,21 @@ public final class NodeCommandLine {
             "-XX:CICompilerCount=2",
             // A store wakes with cold caches, where optimized code halves the time of a sale. These thresholds compile
             // the sale path within a minute at the usual rate.
-            "-XX:Tier2InvokeNotifyFreqLog=8",
             "-XX:Tier3InvokeNotifyFreqLog=8",
             "-XX:Tier4InvocationThreshold=1000",
             // Less inlining and no unrolling save more than half of that compilation's time, and some of its memory.
             "-XX:FreqInlineSize=70",
             "-XX:InlineSmallCode=500",
             "-XX:LoopUnrollLimit=0",
+            // The profiling code before it is compiled once, and with little inlining, which saves 4 MiB.
+            "-XX:Tier3DelayOn=100000",
+            "-XX:C1MaxInlineSize=6",
             // Two JVM threads otherwise wake five times a second.
             "-XX:AsyncDeflationInterval=0",
             "-XX:ServiceThreadCleanupInterval=0");
 
     private static final List<String> HUB_OPTIONS = List.of(
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=20",
-            "-XX:ParallelGCThreads=4",
-            "-Xms64m",
-            "-XX:MaxRAMPercentage=50");
+            "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=4", "-Xms64m", "-XX:MaxRAMPercentage=50");
 
     private NodeCommandLine() {}
 
