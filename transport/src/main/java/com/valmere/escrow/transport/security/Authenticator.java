@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,9 @@ public final class Authenticator {
                 .build();
     }
 
+    /** The peer's certificate is verified off the event loop: a new leader's cold JVM takes over 100 ms for that. */
     public SslHandler createPeerHandler(ByteBufAllocator allocator, boolean isDialer) {
-        return (isDialer ? peerClientContext : peerServerContext).newHandler(allocator);
+        return (isDialer ? peerClientContext : peerServerContext).newHandler(allocator, ForkJoinPool.commonPool());
     }
 
     public SslHandler createHttpsHandler(ByteBufAllocator allocator) {
