@@ -60,4 +60,26 @@ faster (116,000/s). The leader therefore syncs inline for an entry of up to 1 Ki
 - **A lazy second follower**, which gets entries only with its heartbeat: 5.02 ms of CPU a sale against 5.55, but a p99 of 12.2 ms
   against 11.2, because the commit loses its choice of follower. The wait matters more.
 
-Not tried: several appends in flight. It would save a shard up to one wide-area round trip when it is busy.
+## Several entries in flight
+
+With one entry in flight, a sale that arrives during a commit pays a second round trip. On a 3 ms network at 33 sales/s that is
+one sale in seven, so it sets the p99.
+
+A plain window was rejected unbuilt. A follower syncs each append by itself, so on a fast network a window of four would queue
+four fsyncs where group commit needs two. The leader therefore appends the next entry when its own fsync of the last one has ended,
+which paces the entries at the speed of a disk. It syncs such an entry in the background, because the acknowledgement of the
+earlier one is about to arrive.
+
+The replication module on virtual time, with 10,000 Poisson arrivals and a sync time of 1 ms. Latency in whole ms, p50 and p99:
+
+| Round trip | Commands/s | 1 entry | 2 | **4** | 8 |
+|---|---|---|---|---|---|
+| 0 | 33 | 1, 1 | 1, 1 | 1, 1 | 1, 1 |
+| 3 ms | 33 | 4, 7 | 4, 4 | 4, 4 | 4, 4 |
+| 3 ms | 2,000 | 6, 8 | 5, 7 | 5, 6 | 4, 4 |
+
+The first plan kept MicroRaft's sender, and slipped more appends past it. Its flow control number and its read rounds would then
+have needed translating. Replacing the sender was less code: MicroRaft now only counts the responses.
+
+A shard keeps one entry in flight. Over 25 ms, four entries would leave in the first 4 ms and then wait as before; it would need
+a window of about 25, or a timer, and as many times the fsyncs. That was not measured.

@@ -25,13 +25,14 @@ MicroRaft keeps what safety rests on: voting, log matching, the commit rule and 
 | MicroRaft 0.9 | Consequence | Here |
 |---|---|---|
 | Keeps every entry since its snapshot on the heap, bounded by count | 20,000 entries of up to 256 KiB | Its entries carry no commands. `RaftLog` holds 16 bytes an entry, and appends are filled from it, up to a byte limit. |
-| Takes snapshots as heap chunks, on its thread | A stall of seconds | Its snapshots are empty, and only trim its index. Where it would send one, older entries go from the disk. |
+| Takes snapshots as heap chunks, on its thread | A stall of seconds | Its snapshots are empty, and only trim its index. Older entries go from the disk. |
 | Catches a state machine's exception and continues | Replicas diverge silently | The replica applies entries itself, and halts. |
 | Lowers `nextIndex` by one per round trip, and never lowers `matchIndex` | 10,000 round trips for a lagging follower; a wiped one never recovers | A rejection carries the follower's commit index. The same follower now catches up in under 100 messages. |
 | Acknowledges entries that it already holds without a flush | A deposed leader can acknowledge its own unsynced entries | The log is flushed before any response. |
 | Ignores the term of a refused pre-vote | With one node down, a long log with a low term and a short log with a high term refuse each other forever | The term is adopted. |
 | Syncs the term and the vote separately | Four fsyncs an election | They share one record: two. |
 | Sends an append after every commit | Twice the messages | Stores wait for the next append or heartbeat. |
+| Has one append in flight to each follower | A sale waits for the round trip of the one before it | `AppendSender` sends all appends. See [commit-path.md](commit-path.md). |
 | Heartbeats in whole seconds | | See [failover.md](failover.md). |
 
 The price is the use of `io.microraft.impl` in `Consensus`, `AppendSender` and `LoopExecutor`, so an upgrade needs the simulation.
