@@ -237,12 +237,34 @@ paths:
                   is_leader: {type: boolean}
                   mode: {$ref: '#/components/schemas/Mode'}
                   position: {$ref: '#/components/schemas/Count'}
+                  is_sealed: {type: boolean, description: The store records nothing more until it is resynchronized.}
                   hub: {type: integer}
                   shard: {type: integer}
                   shard_count: {type: integer}
                   leader: {type: [string, 'null']}
                   is_ready: {type: boolean}
                   ledger_index: {$ref: '#/components/schemas/Count'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/catalog:
+    get:
+      tags: [store]
+      operationId: readCatalog
+      summary: Read this node's items of one shard in index order, which `escrow store resync` compares with the hubs'
+      parameters:
+        - {name: shard, in: query, schema: {type: integer, minimum: 1, default: 1}}
+        - {name: after, in: query, description: The number of items to leave out., schema: {type: integer, minimum: 0}}
+      responses:
+        '200':
+          description: The items.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [item_count, checksum, skus]
+                properties:
+                  item_count: {$ref: '#/components/schemas/Count'}
+                  checksum: {type: integer, description: Of all the shard's skus.}
+                  skus: {type: array, items: {$ref: '#/components/schemas/Sku'}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/slice-digests:
     get:
@@ -896,6 +918,17 @@ paths:
       responses:
         '200': {description: The file.}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/fence:
+    post:
+      tags: [hub]
+      operationId: fenceStore
+      summary: Make a store stop recording, as the first step of `escrow store resync`
+      description: Its tills get 503 until it is resynchronized or rebuilt.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200': {$ref: '#/components/responses/StoreProgress'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/rebuild:
     post:
       tags: [hub]
@@ -905,6 +938,10 @@ paths:
         Needs the admin token and all three hubs. Safe to repeat until the new nodes connect. For a retired store, it
         only ends the history.
       parameters:
+        - name: resync
+          in: query
+          description: For a sealed store that still runs. `merge` merges its history, and `restart` lets it continue.
+          schema: {enum: [merge, restart]}
         - $ref: '#/components/parameters/Store'
       responses:
         '200':

@@ -21,8 +21,13 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "store",
-        description = "Opens, closes and rebuilds stores while the chain sells.",
-        subcommands = {StoreCommand.Add.class, StoreCommand.Retire.class, StoreRebuildCommand.class},
+        description = "Opens, closes, rebuilds and resynchronizes stores.",
+        subcommands = {
+            StoreCommand.Add.class,
+            StoreCommand.Retire.class,
+            StoreRebuildCommand.class,
+            StoreResyncCommand.class
+        },
         footer = {"  escrow store add --dir /tmp/chain --region 2", "  escrow store retire --dir /tmp/chain --store 4"})
 final class StoreCommand {
     private StoreCommand() {}

@@ -69,6 +69,12 @@ public final class DirectoryReplica {
         return getShard(shard).append(pages).whenComplete((_, _) -> answerLongPolls());
     }
 
+    /** Deletes every page, so that the subscriptions fetch the directory from its start. */
+    public CompletableFuture<Void> clear() {
+        return CompletableFuture.allOf(
+                shards.stream().map(ShardDirectory::clear).toArray(CompletableFuture<?>[]::new));
+    }
+
     ShardDirectory getShard(int shard) {
         return shards.get(shard - 1);
     }

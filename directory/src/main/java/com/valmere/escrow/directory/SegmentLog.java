@@ -62,6 +62,13 @@ final class SegmentLog {
         return hasAdvanced;
     }
 
+    void deleteAllFiles() throws IOException {
+        while (!files.isEmpty()) {
+            deleteFile(files.size() - 1);
+        }
+        disk.syncDirectory();
+    }
+
     ShardView createView() {
         List<Segment> segments = new ArrayList<>();
         for (SegmentFile file : files) {

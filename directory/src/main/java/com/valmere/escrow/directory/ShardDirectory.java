@@ -5,6 +5,7 @@ import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,18 +65,27 @@ final class ShardDirectory {
 
     /** Completes, never exceptionally, with whether any page continued the cursor. Callers await it before the next. */
     CompletableFuture<Boolean> append(List<Page> pages) {
-        lastWrite = lastWrite.thenCompose(_ -> write(pages));
+        lastWrite = lastWrite.thenCompose(_ -> write(() -> log.append(pages)));
         return lastWrite;
     }
 
-    private CompletableFuture<Boolean> write(List<Page> pages) {
+    CompletableFuture<Boolean> clear() {
+        view = ShardView.EMPTY;
+        lastWrite = lastWrite.thenCompose(_ -> write(() -> {
+            log.deleteAllFiles();
+            return false;
+        }));
+        return lastWrite;
+    }
+
+    private CompletableFuture<Boolean> write(Callable<Boolean> change) {
         boolean shouldLoad = needsLoad;
         needsLoad = false;
         return loop.runInBackground(() -> {
                     if (shouldLoad) {
                         log.load();
                     }
-                    return log.append(pages);
+                    return change.call();
                 })
                 .handle((hasAdvanced, failure) -> {
                     if (failure != null) {

@@ -10,6 +10,8 @@ import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreSettings;
@@ -63,6 +65,25 @@ abstract class ChainFixture {
                 "/v1/imports/accounts",
                 Map.of("rows", List.of(Map.of("account", ACCOUNT, "points", 1_000, "home_store", 1))));
         simulator.runFor(5_000);
+    }
+
+    Map<NodeId, SimulatedDisk> createBackups(List<NodeId> nodes) {
+        Map<NodeId, SimulatedDisk> backups = new HashMap<>();
+        nodes.forEach(
+                node -> backups.put(node, simulator.getHost(node).getDisk().copy()));
+        return backups;
+    }
+
+    void restoreBackups(List<NodeId> nodes, Map<NodeId, SimulatedDisk> backups) throws IOException {
+        for (NodeId node : nodes) {
+            SimulatedHost host = simulator.getHost(node);
+            host.crash();
+            host.replaceDisk(backups.get(node));
+            RaftReplicaFactory.trustDisk(host.getDisk(), node);
+        }
+        // The last messages of the lost nodes would show the restored ones that they are copies.
+        simulator.runFor(1_000);
+        nodes.forEach(cluster::startNode);
     }
 
     SimulatedNetwork.Cut blockUploads() {

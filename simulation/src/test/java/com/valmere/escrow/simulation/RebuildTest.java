@@ -2,7 +2,6 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -10,11 +9,9 @@ import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
-import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -212,25 +209,6 @@ class RebuildTest extends ChainFixture {
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
                 .isEmpty();
         assertCleanAudit();
-    }
-
-    private Map<NodeId, SimulatedDisk> createBackups(List<NodeId> nodes) {
-        Map<NodeId, SimulatedDisk> backups = new HashMap<>();
-        nodes.forEach(
-                node -> backups.put(node, simulator.getHost(node).getDisk().copy()));
-        return backups;
-    }
-
-    private void restoreBackups(List<NodeId> nodes, Map<NodeId, SimulatedDisk> backups) throws IOException {
-        for (NodeId node : nodes) {
-            SimulatedHost host = simulator.getHost(node);
-            host.crash();
-            host.replaceDisk(backups.get(node));
-            RaftReplicaFactory.trustDisk(host.getDisk(), node);
-        }
-        // The last messages of the lost nodes would show the restored ones that they are copies.
-        simulator.runFor(1_000);
-        nodes.forEach(cluster::startNode);
     }
 
     private HttpResponse sendSaleOnce() {

@@ -14,6 +14,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.store.api.CatalogEndpoint;
 import com.valmere.escrow.store.api.Leader;
 import com.valmere.escrow.store.api.StoreApi;
 import com.valmere.escrow.store.api.StoreMetrics;
@@ -75,6 +76,8 @@ public final class StoreNode implements Node {
         node.linkResources.directory().start(node.replica, gateways::getGateway);
         node.registerGauges();
         node.replica.addLeadershipListener(node::handleLeadershipChange);
+        node.stateMachine.setRestartListener(node::handleRestart);
+        node.handleRestart();
         node.handleLeadershipChange();
         return node;
     }
@@ -92,6 +95,7 @@ public final class StoreNode implements Node {
     @Override
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
+        new CatalogEndpoint(stateMachine).registerRoutes(routes);
         routes.add(
                 "GET",
                 "/v1/slice-digests",
@@ -130,11 +134,27 @@ public final class StoreNode implements Node {
             leader = new Leader(context, replica, getState(), linkResources, metrics, api::sendLeaseNotices);
             uploader.start();
         } else if (!replica.isLeader() && previous != null) {
-            leader = null;
-            uploader.stop();
-            previous.stop();
+            stopLeader(previous);
         }
         api.handleLeadershipChange(leader);
+    }
+
+    /** A leader's objects belong to the state that has just been replaced, so they stop before the next command. */
+    private void handleRestart() {
+        if (leader != null) {
+            stopLeader(leader);
+            api.handleLeadershipChange(null);
+            context.loop().execute(this::handleLeadershipChange);
+        }
+        if (stateMachine.hasState()) {
+            linkResources.directory().discardIfOlderThan(getState().getSeed());
+        }
+    }
+
+    private void stopLeader(Leader previous) {
+        leader = null;
+        uploader.stop();
+        previous.stop();
     }
 
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

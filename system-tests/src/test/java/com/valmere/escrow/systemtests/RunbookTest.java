@@ -160,13 +160,17 @@ class RunbookTest {
         }
         waitForMode(1, "connected");
 
+        Files.writeString(
+                hosts.getOperatorDirectory().root().resolveSibling("new.csv"),
+                "sku,name,unit,stock\ntea,Tea,each,90\ncoffee,Coffee,gram,9000\ncocoa,Cocoa,each,90\n");
+        String importCommand = "escrow import products --dir chain new.csv";
+        hosts.runAsOperator(importCommand);
+        till.sellItem("coffee", 250).requireSuccess();
         till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU)).requireSuccess();
         till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
                 .requireSuccess();
-        long position = till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
-                .requireSuccess()
-                .path("position")
-                .asLong();
+        till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
+                .requireSuccess();
         waitUntilMerged(1);
         waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
         HubClient.Item expected = getHubs().getItem(SCARCE_SKU);
@@ -178,17 +182,14 @@ class RunbookTest {
         installFiles(HUB_HOSTS);
         hosts.runOnHosts(backedUpHosts, restoreSteps.get(0));
         hosts.runOnHosts(HUB_HOSTS, readDeployStep(START_STEP));
-        for (int hub : TestChain.HUBS) {
-            waitUntilAsserted(
-                    () -> assertThat(client.createHubClient(hub).getStore(1).archivedPosition())
-                            .isGreaterThanOrEqualTo(position));
-        }
-        hosts.runOnHosts(STORE_1_HOSTS, restoreSteps.get(1));
-        hosts.runAsOperator(
-                readRunbook("Rebuild a store that lost all three disks").getFirst());
-        formatAndStart(STORE_1_HOSTS);
-        waitForMode(1, "connected");
+        assertThat(hosts.runCommand(restoreSteps.get(1).strip()).requireFailure(1))
+                .contains("the backup lacked these items", "tea", "coffee", "cocoa");
+        hosts.runAsOperator(importCommand);
+        hosts.runAsOperator(restoreSteps.get(1));
 
+        assertThat(getHubs().getItem("coffee"))
+                .extracting(HubClient.Item::unit, HubClient.Item::sold, HubClient.Item::onHand)
+                .containsExactly("gram", 250L, 8_750L);
         assertThat(getHubs().getItem(SCARCE_SKU))
                 .extracting(HubClient.Item::sold, HubClient.Item::onHand)
                 .containsExactly(expected.sold(), expected.onHand());
@@ -204,6 +205,22 @@ class RunbookTest {
 
     @Test
     @Order(5)
+    void aStoreThatLostItsDisksIsRebuilt() throws IOException {
+        long expectedSoldCount = getHubs().getItem(SCARCE_SKU).sold() + 1;
+        hosts.runOnHosts(STORE_1_HOSTS, "systemctl stop escrow.target\nrm -r /var/lib/escrow/data");
+
+        hosts.runAsOperator(
+                readRunbook("Rebuild a store that lost all three disks").getFirst());
+        formatAndStart(STORE_1_HOSTS);
+        waitForMode(1, "connected");
+
+        createTill(1).sellItem(SCARCE_SKU, 1).requireSuccess();
+        waitUntilMerged(1);
+        assertThat(getHubs().getItem(SCARCE_SKU).sold()).isEqualTo(expectedSoldCount);
+    }
+
+    @Test
+    @Order(6)
     void aStoreOpensMovesAndCloses() throws IOException {
         long previousSoldCount = getHubs().getItem(SKU).sold();
         hosts.runAsOperator(readRunbook("Open a store").getFirst());
@@ -230,7 +247,7 @@ class RunbookTest {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void aLostStoreIsRetired() throws IOException {
         HubClient.Item before = getHubs().getItem(SKU);
         assertThat(before.held()).isPositive();
@@ -247,7 +264,7 @@ class RunbookTest {
 
     /** The shortest retention is seven days, so only the simulation's clock lets a test delete history. */
     @Test
-    @Order(7)
+    @Order(8)
     void theAuditPassesFromACheckpoint() {
         assertThat(hosts.runAsOperator(
                         CodeBlocks.readSection("docs/archive.md", "Retention").getFirst()))

@@ -116,7 +116,20 @@ public record HubClient(ApiClient api) {
 
     /** Prepares the hubs for new nodes of {@code store}, once they have noticed that the old ones are gone. */
     public RebuiltStore rebuildStore(int store) {
-        String path = "/v1/stores/" + store + "/rebuild";
+        return postRebuild("/v1/stores/" + store + "/rebuild");
+    }
+
+    /** Makes a running store stop recording, until it is resynchronized or rebuilt. */
+    public void fenceStore(int store) {
+        api.sendRequest("POST", "/v1/stores/" + store + "/fence", Map.of()).requireSuccess();
+    }
+
+    /** Runs the {@code step} "merge" or "restart" for a store that is sealed. */
+    public void resyncStore(int store, String step) {
+        postRebuild("/v1/stores/" + store + "/rebuild?resync=" + step);
+    }
+
+    private RebuiltStore postRebuild(String path) {
         ApiResponse[] response = new ApiResponse[1];
         Polling.waitUntil(SESSION_EXPIRY_TIMEOUT, () -> {
             response[0] = api.sendRequest("POST", path, Map.of());

@@ -60,7 +60,7 @@ final class ActionEndpoints {
     }
 
     private CompletableFuture<ExternalAction> readAction(HttpRequest request) {
-        long id = QueryParameters.parseInteger("id", request.getPathParameter("id"), 0, Long.MAX_VALUE);
+        long id = HttpRequest.parseInteger("id", request.getPathParameter("id"), 0, Long.MAX_VALUE);
         return shards.query(getShard(id), LedgerQuery.newBuilder().setGetAction(id), request)
                 .thenApply(result -> result.getActionsList().stream()
                         .findFirst()

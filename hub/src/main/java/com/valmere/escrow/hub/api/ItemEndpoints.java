@@ -123,7 +123,7 @@ final class ItemEndpoints {
     private CompletableFuture<HttpResponse> listSlices(HttpRequest request) {
         String sku = QueryParameters.getSku(request);
         int after = QueryParameters.getStoreCursor(request);
-        long limit = QueryParameters.getInteger(request, "limit", 1, QueryParameters.MAX_LIMIT, Limits.MAX_STORE_COUNT);
+        long limit = request.getIntegerParameter("limit", 1, QueryParameters.MAX_LIMIT, Limits.MAX_STORE_COUNT);
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItemSlices(sku), request)
                 .thenApply(result -> {
                     List<Slice> slices = result.getSlicesList().stream()

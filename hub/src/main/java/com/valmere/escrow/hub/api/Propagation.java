@@ -48,7 +48,7 @@ final class Propagation {
     }
 
     private CompletableFuture<HttpResponse> awaitAllShards(HttpRequest request) {
-        long timeoutMs = QueryParameters.getInteger(request, "timeout_ms", 0, MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
+        long timeoutMs = request.getIntegerParameter("timeout_ms", 0, MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
         long deadlineMs = context.loop().getMonotonicTimeMs() + timeoutMs;
         return shards.callAll(shard -> awaitShard(shard, deadlineMs))
                 .thenApply(counts -> HttpResponse.ofJson(200, Map.of("lagging_store_count", Collections.max(counts))));

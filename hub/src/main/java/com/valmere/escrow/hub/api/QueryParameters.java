@@ -23,16 +23,11 @@ public final class QueryParameters {
     }
 
     public static int getLimit(HttpRequest request) {
-        return (int) getInteger(request, "limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
-    }
-
-    public static long getInteger(HttpRequest request, String name, long min, long max, long defaultValue) {
-        String text = request.getQueryParameter(name);
-        return text == null ? defaultValue : parseInteger(name, text, min, max);
+        return (int) request.getIntegerParameter("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
     }
 
     public static int getStore(HttpRequest request) {
-        return (int) parseInteger("store", request.getPathParameter("store"), 1, Limits.MAX_STORE_COUNT);
+        return (int) HttpRequest.parseInteger("store", request.getPathParameter("store"), 1, Limits.MAX_STORE_COUNT);
     }
 
     /** Checks that the body is empty, or an object without members. */
@@ -42,7 +37,7 @@ public final class QueryParameters {
 
     /** Returns {@code after} for a list that is ordered by store, or 0 for its first page. */
     static int getStoreCursor(HttpRequest request) {
-        return (int) getInteger(request, "after", 0, Limits.MAX_STORE_COUNT, 0);
+        return (int) request.getIntegerParameter("after", 0, Limits.MAX_STORE_COUNT, 0);
     }
 
     static String getSku(HttpRequest request) {
@@ -59,18 +54,6 @@ public final class QueryParameters {
 
     static String getIdempotencyKey(HttpRequest request) {
         return checkText("Idempotency-Key", request.getHeader("Idempotency-Key"), Limits.MAX_TEXT_LENGTH);
-    }
-
-    public static long parseInteger(String name, String text, long min, long max) {
-        try {
-            long value = Long.parseLong(text);
-            if (value >= min && value <= max) {
-                return value;
-            }
-        } catch (NumberFormatException _) {
-            // Reported below, like a value out of range.
-        }
-        throw Problem.ofInvalidField(name, "must be an integer from " + min + " to " + max);
     }
 
     private static String checkText(String name, @Nullable String text, int maxLength) {

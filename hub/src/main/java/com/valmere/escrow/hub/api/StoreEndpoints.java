@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.valmere.escrow.hub.archive.rebuild.Generations;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -9,6 +10,7 @@ import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.json.Field;
@@ -68,6 +70,7 @@ final class StoreEndpoints {
         routes.add("GET", "/v1/stores/{store}/slices", Access.READ, this::listSlices);
         routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
+        routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, this::fenceStore);
         routes.add("GET", "/v1/links", Access.READ, _ -> listLinks());
     }
 
@@ -176,6 +179,21 @@ final class StoreEndpoints {
         return shards.submitAll(LedgerCommand.newBuilder().setRetireStore(retire))
                 .thenCompose(_ -> readStore(request))
                 .thenApply(store -> HttpResponse.ofJson(store.isRetired() ? 200 : 202, store));
+    }
+
+    /** The archive shows a rebuild that a restored ledger has forgotten, and with it the store's range of epochs. */
+    private CompletableFuture<HttpResponse> fenceStore(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
+        return readStore(request)
+                .thenCompose(store -> {
+                    SessionEpoch.Builder fence = SessionEpoch.newBuilder()
+                            .setStore(store.store())
+                            .setEpoch(Generations.createNextSeed(store.archivedPosition(), store.epoch())
+                                    .getEpoch());
+                    return shards.submitAll(LedgerCommand.newBuilder().setFenceStore(fence));
+                })
+                .thenCompose(_ -> readStore(request))
+                .thenApply(store -> HttpResponse.ofJson(200, store));
     }
 
     private CompletableFuture<HttpResponse> listLinks() {

@@ -114,7 +114,9 @@ public final class ArchiveService {
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
             case REBUILD_STORE ->
-                rebuilder.rebuildStore(request.getRebuildStore()).thenApply(response::setRendered);
+                rebuilder
+                        .rebuildStore(request.getRebuildStore(), request.getRebuildTarget())
+                        .thenApply(response::setRendered);
             case ADD_REVERSALS -> {
                 excessReturns.addReversals(request.getAddReversals().getReversalsList());
                 yield CompletableFuture.completedFuture(response.setIncarnation(excessReturns.getIncarnation()));

@@ -2,12 +2,12 @@ package com.valmere.escrow.hub.feed;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.FeedPosition;
 import com.valmere.escrow.hub.wire.FeedQuery;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.StorePositions;
+import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
 import java.util.Collections;
@@ -118,9 +118,8 @@ final class FeedCursor {
         }
         String[] bounds = sources.split("-", 2);
         try {
-            long first = QueryParameters.parseInteger("sources", bounds[0], 1, Limits.MAX_STORE_COUNT);
-            long last =
-                    QueryParameters.parseInteger("sources", bounds[bounds.length - 1], first, Limits.MAX_STORE_COUNT);
+            long first = HttpRequest.parseInteger("sources", bounds[0], 1, Limits.MAX_STORE_COUNT);
+            long last = HttpRequest.parseInteger("sources", bounds[bounds.length - 1], first, Limits.MAX_STORE_COUNT);
             return state.setFirstStore((int) first).setLastStore((int) last);
         } catch (Problem _) {
             throw Problem.ofInvalidField("sources", "must be \"hub\", a store, or a range of stores such as 1-200");

@@ -47,16 +47,17 @@ final class Catalog {
         return labels.get(item.getIndex());
     }
 
-    /** Replaces an item's label with one that has the same sku and unit. */
+    /** Replaces an item's label with one that has the same sku. */
     void setLabel(Item item, ItemLabel label) {
         labels.set(item.getIndex(), label);
+        item.setFlag(Escrow.Flag.WEIGHED, label.getUnit() == Unit.UNIT_GRAM);
     }
 
     /** Adds an item without stock. The same command must call {@link #publishItems}. */
     Item addItem(ItemLabel label) {
         addLabel(label);
         Item item = table.addItem();
-        item.setFlag(Escrow.Flag.WEIGHED, label.getUnit() == Unit.UNIT_GRAM);
+        setLabel(item, label);
         return item;
     }
 

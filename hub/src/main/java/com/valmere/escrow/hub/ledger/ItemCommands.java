@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.ImportDemand;
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.hub.wire.Unit;
 
 /** The commands that create and edit items. */
 record ItemCommands(
@@ -25,9 +26,7 @@ record ItemCommands(
     CommandResult.Builder importItems(ImportItems command) {
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
-            if (item != null
-                    && !item.hasFlag(Escrow.Flag.IMPORTED)
-                    && catalog.getLabel(item).getUnit() != row.getUnit()) {
+            if (item != null && !item.hasFlag(Escrow.Flag.IMPORTED) && !canTakeUnit(item, row.getUnit())) {
                 return Results.ofConflict("item " + row.getSku() + " exists with another unit, which cannot change");
             }
         }
@@ -44,12 +43,8 @@ record ItemCommands(
                         .build());
             } else if (item.hasFlag(Escrow.Flag.IMPORTED)) {
                 continue;
-            } else if (catalog.getLabel(item).getName().isEmpty()) {
-                catalog.setLabel(
-                        item,
-                        catalog.getLabel(item).toBuilder()
-                                .setName(row.getName())
-                                .build());
+            } else {
+                completeLabel(item, row);
             }
             item.setImported(row.getStock());
             item.addBalance(row.getStock(), clock.getElapsedMs());
@@ -63,6 +58,23 @@ record ItemCommands(
         catalog.publishItems(firstNewIndex);
         records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS, appliedCount, totalStock);
         return Results.ofImport(command.getRowsCount(), appliedCount);
+    }
+
+    private boolean canTakeUnit(Item item, Unit unit) {
+        ItemLabel label = catalog.getLabel(item);
+        return label.getUnit() == unit || label.getIsUnitDefault();
+    }
+
+    /** Fills in what the request that created the item left out. */
+    private void completeLabel(Item item, ImportItems.Row row) {
+        ItemLabel label = catalog.getLabel(item);
+        catalog.setLabel(
+                item,
+                label.toBuilder()
+                        .setName(label.getName().isEmpty() ? row.getName() : label.getName())
+                        .setUnit(row.getUnit())
+                        .clearIsUnitDefault()
+                        .build());
     }
 
     CommandResult.Builder importDemand(ImportDemand command) {
@@ -97,6 +109,7 @@ record ItemCommands(
             item = catalog.addItem(ItemLabel.newBuilder()
                     .setSku(command.getSku())
                     .setUnit(command.getUnit())
+                    .setIsUnitDefault(true)
                     .build());
             catalog.publishItems(item.getIndex());
         } else if (command.hasUnit()
@@ -111,6 +124,9 @@ record ItemCommands(
     /** Skips each field that a later request has written, even if that request left its value unchanged. */
     private void updateFields(Item item, PutItem command, long fencingToken) {
         ItemLabel.Builder label = catalog.getLabel(item).toBuilder();
+        if (command.hasUnit()) {
+            label.clearIsUnitDefault();
+        }
         if (command.hasName() && fencingToken >= label.getNameToken()) {
             label.setNameToken(fencingToken).setName(command.getName());
         }

@@ -4,9 +4,9 @@ import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
-import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +20,7 @@ final class Rebuilds {
     private final Sessions sessions;
     private final ReportMerger reportMerger;
     private final LedgerClock clock;
+    private final Int2IntOpenHashMap lastIndexByStore = new Int2IntOpenHashMap();
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
     Rebuilds(Sessions sessions, ReportMerger reportMerger, LedgerClock clock) {
@@ -42,6 +43,9 @@ final class Rebuilds {
 
     void restore(RebuildsImage restoredImage) {
         image = restoredImage;
+        for (int index = 0; index < image.getRebuildsCount(); index++) {
+            lastIndexByStore.put(image.getRebuilds(index).getStore(), index);
+        }
     }
 
     CommandResult.Builder rebuildStore(RebuildStore command) {
@@ -68,6 +72,7 @@ final class Rebuilds {
             // A repeated command: the gap is still the same one.
             builder.getRebuildsBuilder(unusedIndex).setSeed(seed);
         } else {
+            lastIndexByStore.put(report.getStore(), builder.getRebuildsCount());
             builder.addRebuildsBuilder()
                     .setStore(report.getStore())
                     .setSeed(seed)
@@ -96,12 +101,7 @@ final class Rebuilds {
     }
 
     private int findUnusedRebuild(Session session) {
-        for (int index = 0; index < image.getRebuildsCount(); index++) {
-            StoreRebuild rebuild = image.getRebuilds(index);
-            if (rebuild.getStore() == session.getStore() && rebuild.getSeed().getEpoch() == session.getEpoch()) {
-                return index;
-            }
-        }
-        return -1;
+        int index = lastIndexByStore.getOrDefault(session.getStore(), -1);
+        return index >= 0 && image.getRebuilds(index).getSeed().getEpoch() == session.getEpoch() ? index : -1;
     }
 }

@@ -111,6 +111,17 @@ record SessionCommands(
         return Results.ofOk();
     }
 
+    CommandResult.Builder fenceStore(SessionEpoch command) {
+        Session session = sessions.find(command.getStore());
+        if (session == null || session.isRetiring()) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (command.getEpoch() > session.getEpoch()) {
+            restartSession(session, command.getEpoch());
+        }
+        return Results.ofOk();
+    }
+
     /** Leaves the session of a lost store partitioned in {@code epoch}, with no slice and no directive. */
     void restartSession(Session session, long epoch) {
         session.getDirectives().cancelAll();

@@ -78,6 +78,7 @@ final class Shard {
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore());
             case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
+            case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());

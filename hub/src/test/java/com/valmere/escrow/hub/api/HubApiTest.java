@@ -119,7 +119,10 @@ class HubApiTest {
 
     @Test
     void importNamesAnItemThatPutCreatedAndRefusesAnotherUnit() {
-        hubs.send("PUT", "/v1/items/ham", "{'blocked':true}");
+        hubs.send("PUT", "/v1/items/ham", "{'unit':'each'}");
+        hubs.send("PUT", "/v1/items/brie", "{'blocked':true}");
+        hubs.send("POST", "/v1/imports/products", "{'rows':[{'sku':'brie','name':'Brie','unit':'gram','stock':9}]}");
+        assertThat(hubs.get("/v1/items/brie").getText("unit")).isEqualTo("gram");
 
         Response refusal = hubs.send(
                 "POST", "/v1/imports/products", "{'rows':[{'sku':'ham','name':'Ham','unit':'gram','stock':900}]}");

@@ -9,6 +9,25 @@ public interface HttpRequest {
     @Nullable
     String getQueryParameter(String name);
 
+    /** Returns the query parameter {@code name}, or {@code defaultValue} if it is absent. */
+    default long getIntegerParameter(String name, long min, long max, long defaultValue) {
+        String text = getQueryParameter(name);
+        return text == null ? defaultValue : parseInteger(name, text, min, max);
+    }
+
+    /** @throws Problem that names the parameter, unless {@code text} is an integer in the range */
+    static long parseInteger(String name, String text, long min, long max) {
+        try {
+            long value = Long.parseLong(text);
+            if (value >= min && value <= max) {
+                return value;
+            }
+        } catch (NumberFormatException _) {
+            // Reported below, like a value out of range.
+        }
+        throw Problem.ofInvalidField(name, "must be an integer from " + min + " to " + max);
+    }
+
     @Nullable
     String getHeader(String name);
 

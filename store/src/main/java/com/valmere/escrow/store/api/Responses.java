@@ -69,6 +69,9 @@ record Responses(int store, Catalog catalog) {
                                 "till is new, and the store has its limit of " + EventLog.MAX_TILL_COUNT + " tills")
                         .addMember("field", "till")
                         .toResponse();
+            case SUPERSEDED ->
+                new Problem(503, "store_superseded", "the hubs have a later state of this store; rebuild or resync it")
+                        .toResponse();
             case QUEUE_FULL -> describeOverload("too many requests of this kind are waiting for the hub");
         };
     }

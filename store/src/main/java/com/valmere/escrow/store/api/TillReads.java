@@ -27,7 +27,7 @@ final class TillReads {
 
     private record ItemView(String sku, long slice, String mode) {}
 
-    private record StatusView(int store, String node, boolean isLeader, String mode, long position) {}
+    private record StatusView(int store, String node, boolean isLeader, String mode, long position, boolean isSealed) {}
 
     private final NodeId id;
     private final StoreState state;
@@ -98,7 +98,8 @@ final class TillReads {
                 origin.toString(),
                 origin.equals(id),
                 link.getMode().getApiName(),
-                state.getLog().getPosition()));
+                state.getLog().getPosition(),
+                state.isSealed()));
     }
 
     CompletableFuture<HttpResponse> getAccount(String account) {

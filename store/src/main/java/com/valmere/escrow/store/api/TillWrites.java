@@ -11,7 +11,6 @@ import com.valmere.escrow.protocol.json.Prefetch;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
-import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
@@ -97,11 +96,11 @@ final class TillWrites {
     }
 
     private CompletableFuture<HttpResponse> submitWrite(Attempt attempt, long deadlineMs) {
-        if (!state.hasConnected()) {
+        if (!state.hasConnected() || state.isRestarting()) {
             throw new UnavailableException("this store has not yet connected to a hub for the first time");
         }
         if (state.isSuperseded()) {
-            throw new Problem(503, "store_superseded", "the hubs have a later state of this store; rebuild it");
+            return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.SUPERSEDED));
         }
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
     }

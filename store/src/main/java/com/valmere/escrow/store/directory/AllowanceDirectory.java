@@ -2,6 +2,7 @@ package com.valmere.escrow.store.directory;
 
 import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.directory.Subscription;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -34,6 +35,23 @@ public final class AllowanceDirectory {
                     : new Subscription.Sources(leader, List.of());
         });
         replica.addLeadershipListener(subscription::requestFromPrimary);
+    }
+
+    /**
+     * Empties the directory once for each resync of the store. Its pages are then from a ledger that was lost, and their
+     * indexes are ahead of the restored one's. A marker file records that it was done.
+     */
+    public void discardIfOlderThan(StoreSeed seed) {
+        String markerName = "allowances-epoch-" + seed.getEpoch();
+        if (seed.getTarget() == StoreSeed.Target.TARGET_RUNNING_STORE
+                && !context.disk().exists(markerName)) {
+            directory
+                    .clear()
+                    .thenCompose(_ -> context.loop().runInBackground(() -> {
+                        context.disk().openFile(markerName).close();
+                        return markerName;
+                    }));
+        }
     }
 
     /** Returns 0 for an unknown account. Reads the disk, so keep it off the path of an ordinary sale. */

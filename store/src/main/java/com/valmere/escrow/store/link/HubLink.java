@@ -213,7 +213,7 @@ public final class HubLink {
     }
 
     private void reconnectSession(ShardLink link, Reply reply, long leaseExpiryTimeMs) {
-        if (!state.hasConnected() && reply.getSeed().getEpoch() > link.session.getEpoch()) {
+        if (reply.hasSeed() && state.acceptsSeed(reply.getSeed())) {
             acceptSeed(link, reply.getSeed());
             return;
         }

@@ -124,18 +124,29 @@ public final class EventLog {
                 && sealedSegments.getFirst().getEndPosition() <= deletablePosition
                 && retentionTimeMs - sealedSegments.getFirst().getSealedAtMs()
                         >= files.getSettings().retentionMs()) {
-            SegmentSummary segment = sealedSegments.removeFirst();
-            for (int i = 0; i < segment.getStreamsCount(); i++) {
-                tills.expireSequence(segment.getStreams(i), segment.getMaxSequences(i));
-            }
-            expiredFiles.addAll(LogFiles.listFiles(segment));
+            expireFirstSegment();
         }
     }
 
-    /** Moves an empty log to the seed's position, and counts the seed's identities as expired. */
-    public void restartLog(StoreSeed seed) {
-        if (!activeSegment.isEmpty() || !sealedSegments.isEmpty()) {
-            throw new IllegalStateException("cannot restart a log that has records, at position " + getPosition());
+    private void expireFirstSegment() {
+        SegmentSummary segment = sealedSegments.removeFirst();
+        for (int i = 0; i < segment.getStreamsCount(); i++) {
+            tills.expireSequence(segment.getStreams(i), segment.getMaxSequences(i));
+        }
+        expiredFiles.addAll(LogFiles.listFiles(segment));
+    }
+
+    /** Moves the log to the seed's position, and counts its own identities and the seed's as expired. */
+    public void restartLog(StoreSeed seed, long retentionTimeMs) {
+        try {
+            if (!activeSegment.isEmpty()) {
+                sealActiveSegment(retentionTimeMs);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        while (!sealedSegments.isEmpty()) {
+            expireFirstSegment();
         }
         activeSegment = new ActiveSegment(files, seed.getPosition());
         for (TillRange till : seed.getTillsList()) {

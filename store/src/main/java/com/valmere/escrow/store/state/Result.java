@@ -20,7 +20,8 @@ public sealed interface Result {
         IDEMPOTENCY_CONFLICT,
         IDENTITY_EXPIRED,
         TOO_MANY_TILLS,
-        QUEUE_FULL
+        QUEUE_FULL,
+        SUPERSEDED
     }
 
     /** The result of any command but an attempt. {@code decidedIntents} are the outcomes that it recorded. */

@@ -44,8 +44,9 @@ public final class StoreState {
     private long archivedPosition;
     private StoreSeed seed;
     private boolean isSuperseded;
+    private boolean isRestarting;
 
-    private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, LogFiles files) throws IOException {
+    private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, EventLog log) {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
         this.spending = snapshot.getSpendingList().stream()
                 .map(UnreflectedSpending::new)
@@ -55,21 +56,26 @@ public final class StoreState {
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
-        this.log = new EventLog(files, snapshot.getLog());
+        this.log = log;
         this.effects = new Effects(sessions.size());
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
         this.seed = snapshot.getSeed();
         this.isSuperseded = snapshot.getIsSuperseded();
+        this.isRestarting = snapshot.getIsRestarting();
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
+        return createEmpty(shardCount, new EventLog(files, LogSnapshot.getDefaultInstance()));
+    }
+
+    private static StoreState createEmpty(int shardCount, EventLog log) {
         StoreSnapshot.Builder snapshot = StoreSnapshot.newBuilder();
         for (int shard = 1; shard <= shardCount; shard++) {
             snapshot.addSessions(SessionSnapshot.getDefaultInstance())
                     .addSpending(SpendingSnapshot.getDefaultInstance());
         }
-        return new StoreState(snapshot.build(), new Catalog(shardCount), new Slices(), files);
+        return new StoreState(snapshot.build(), new Catalog(shardCount), new Slices(), log);
     }
 
     static StoreState readFrom(InputStream stream, int shardCount, LogFiles files) throws IOException {
@@ -80,7 +86,11 @@ public final class StoreState {
                     + shardCount + " shards, got version " + snapshot.getFormatVersion() + " with "
                     + snapshot.getSessionsCount());
         }
-        return new StoreState(snapshot, Catalog.readFrom(input, shardCount), Slices.readFrom(input), files);
+        return new StoreState(
+                snapshot,
+                Catalog.readFrom(input, shardCount),
+                Slices.readFrom(input),
+                new EventLog(files, snapshot.getLog()));
     }
 
     public int getShardCount() {
@@ -186,12 +196,34 @@ public final class StoreState {
                 .toList();
     }
 
-    void applySeed(StoreSeed newSeed) {
-        if (!hasConnected() && newSeed.getEpoch() > seed.getEpoch()) {
-            log.restartLog(newSeed);
-            sessions.forEach(session -> session.restartSession(newSeed));
-            seed = newSeed.toBuilder().clearTills().build();
-        }
+    /** Returns whether the store has taken a seed, and may still lack items and slices, so that a refusal would be wrong. */
+    public boolean isRestarting() {
+        return isRestarting;
+    }
+
+    /** Returns whether the store is superseded and partitioned from every shard, so that its log is complete. */
+    public boolean isSealed() {
+        return isSuperseded && sessions.stream().noneMatch(Session::isLive);
+    }
+
+    /** A store that has records accepts only a seed that is meant for it, and that loses none of them. */
+    public boolean acceptsSeed(StoreSeed offered) {
+        return sessions.stream().allMatch(session -> offered.getEpoch() > session.getEpoch())
+                && (!hasConnected()
+                        || (isSealed()
+                                && offered.getTarget() == StoreSeed.Target.TARGET_RUNNING_STORE
+                                && offered.getArchivedPosition() == log.getPosition()));
+    }
+
+    /** Returns a state without slices, items or outcomes that continues at {@code newSeed}. It takes over the log. */
+    StoreState restartFrom(StoreSeed newSeed) {
+        log.restartLog(newSeed, retentionTimeMs);
+        StoreState restarted = createEmpty(sessions.size(), log);
+        restarted.sessions.forEach(session -> session.restartSession(newSeed));
+        restarted.seed = newSeed.toBuilder().clearTills().build();
+        restarted.retentionTimeMs = retentionTimeMs;
+        restarted.isRestarting = true;
+        return restarted;
     }
 
     void markSuperseded() {
@@ -225,6 +257,10 @@ public final class StoreState {
         LogRecord record = log.appendRecord(builder, retentionTimeMs);
         effects.forEachEffect(record, slices);
         return record;
+    }
+
+    void finishRestartIfConnected() {
+        isRestarting &= getMode() != Mode.CONNECTED;
     }
 
     void releaseChargesIfConnected() {
@@ -264,6 +300,7 @@ public final class StoreState {
                 .setRetentionTimeMs(retentionTimeMs)
                 .setArchivedPosition(archivedPosition)
                 .setIsSuperseded(isSuperseded)
+                .setIsRestarting(isRestarting)
                 .addAllIntents(intents.getIntents())
                 .addAllQueuedCharges(charges.getCharges())
                 .setOversizedCreditTotal(creditLimit.getOversizedTotal());

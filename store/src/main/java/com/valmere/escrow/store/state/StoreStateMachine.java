@@ -23,6 +23,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     private final int shardCount;
     private final LogFiles files;
     private volatile @Nullable StoreState state;
+    private Runnable restartListener = () -> {};
 
     public StoreStateMachine(int store, int shardCount, LogFiles files) {
         if (shardCount > StoreState.MAX_SHARD_COUNT) {
@@ -34,7 +35,12 @@ public final class StoreStateMachine implements StateMachine<Result> {
         this.files = files;
     }
 
-    /** Returns the current state. Restoring a snapshot, which never happens on a leader, replaces the object. */
+    /** Sets the listener that runs when a seed or a snapshot has replaced the state. */
+    public void setRestartListener(Runnable listener) {
+        restartListener = listener;
+    }
+
+    /** Returns the current state. A seed replaces the object, and so does a snapshot, but never on a leader. */
     public StoreState getState() {
         StoreState current = state;
         if (current == null) {
@@ -60,9 +66,14 @@ public final class StoreStateMachine implements StateMachine<Result> {
         current.advanceRetentionTime(command.getRetentionTimeMs());
         return switch (command.getKindCase()) {
             case ATTEMPT ->
-                new Evaluation(current, store, command.getAttempt(), command.getWallTimeMs()).applyAttempt();
+                current.isSuperseded()
+                        ? Result.Rejected.SUPERSEDED
+                        : new Evaluation(current, store, command.getAttempt(), command.getWallTimeMs()).applyAttempt();
             case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
             case MODE_CHANGE -> {
+                if (current.isSealed()) {
+                    yield Result.Applied.NO_DECISIONS;
+                }
                 ModeChange change = command.getModeChange();
                 current.getSession(change.getShard())
                         .changeMode(
@@ -70,6 +81,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
                                 ModeCodec.decodeMode(change.getTarget()),
                                 current.getLog().getPosition());
                 current.releaseChargesIfConnected();
+                current.finishRestartIfConnected();
                 yield Result.Applied.NO_DECISIONS;
             }
             case PROGRESS -> {
@@ -77,7 +89,10 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 yield Result.Applied.NO_DECISIONS;
             }
             case SEED -> {
-                current.applySeed(command.getSeed());
+                if (current.acceptsSeed(command.getSeed())) {
+                    state = current.restartFrom(command.getSeed());
+                    restartListener.run();
+                }
                 yield Result.Applied.NO_DECISIONS;
             }
             case SUPERSEDE -> {
@@ -98,6 +113,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     public void restoreSnapshot(InputStream input) throws IOException {
         discardState();
         state = StoreState.readFrom(input, shardCount, files);
+        restartListener.run();
     }
 
     @Override

@@ -90,7 +90,8 @@ public final class RunbookHosts implements AutoCloseable {
         TestChain.deleteDirectory(getHostDirectory(host));
     }
 
-    private CommandResult runCommand(String command) {
+    /** Runs one command on the operator's machine. */
+    public CommandResult runCommand(String command) {
         return runCommand(command, root);
     }
 

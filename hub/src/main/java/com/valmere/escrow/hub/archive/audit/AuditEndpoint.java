@@ -55,9 +55,9 @@ public final class AuditEndpoint {
 
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
-        int delayMs = (int) QueryParameters.getInteger(request, "delay_ms", 0, MAX_DELAY_MS, 0);
+        int delayMs = (int) request.getIntegerParameter("delay_ms", 0, MAX_DELAY_MS, 0);
         CompareOptions options = CompareOptions.newBuilder()
-                .setBooksGaps(QueryParameters.getInteger(request, "book_gaps", 0, 1, 0) == 1)
+                .setBooksGaps(request.getIntegerParameter("book_gaps", 0, 1, 0) == 1)
                 .build();
         return pollJob(
                 "audit " + request.getPathParameter("id"),
@@ -67,8 +67,7 @@ public final class AuditEndpoint {
     private CompletableFuture<HttpResponse> putCheckpoint(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
         String days = Objects.requireNonNullElse(request.getQueryParameter("retention_days"), "");
-        long retentionDays =
-                QueryParameters.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
+        long retentionDays = HttpRequest.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
         long timeMs = context.loop().getWallTimeMs() - TimeUnit.DAYS.toMillis(retentionDays);
         return pollJob(
                 "checkpoint " + request.getPathParameter("id"),

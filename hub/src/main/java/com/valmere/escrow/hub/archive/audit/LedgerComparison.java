@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -66,7 +67,9 @@ final class LedgerComparison {
     }
 
     private List<StoreRebuild> listUnbookedRebuilds() {
-        return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount());
+        return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount()).stream()
+                .filter(rebuild -> rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES)
+                .toList();
     }
 
     private void addBookedSums(HistorySums sums) {

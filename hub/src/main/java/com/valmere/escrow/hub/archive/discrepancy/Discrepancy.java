@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,11 +76,14 @@ sealed interface Discrepancy {
             boolean isBooked,
             String recordedAt)
             implements Discrepancy {
-        /** Combines the records that the shards have of each gap. */
+        /** Combines the records that the shards have of each gap. A store that kept its disks has none. */
         static List<HistoryGap> listGaps(List<RebuildsImage> shards) {
             Map<List<Long>, HistoryGap> gaps = new LinkedHashMap<>();
             for (RebuildsImage shard : shards) {
                 for (int index = 0; index < shard.getRebuildsCount(); index++) {
+                    if (shard.getRebuilds(index).getSeed().getTarget() != StoreSeed.Target.TARGET_NEW_NODES) {
+                        continue;
+                    }
                     HistoryGap gap = of(shard.getRebuilds(index), index < shard.getBookedCount());
                     gaps.merge(List.of((long) gap.store, gap.archivedPosition), gap, HistoryGap::combine);
                 }

@@ -68,9 +68,8 @@ public final class DiscrepancyEndpoint {
             throw Problem.ofInvalidField("after", "must be the value of next from the previous page of this list");
         }
         int section = cursor.group(1) == null ? 0 : Integer.parseInt(cursor.group(1));
-        long after = cursor.group(2) == null
-                ? 0
-                : QueryParameters.parseInteger("after", cursor.group(2), 0, Long.MAX_VALUE - 1);
+        long after =
+                cursor.group(2) == null ? 0 : HttpRequest.parseInteger("after", cursor.group(2), 0, Long.MAX_VALUE - 1);
         return new Scan(QueryParameters.getLimit(request), QueryParameters.allowsStale(request))
                 .readFrom(section, after)
                 .thenApply(page -> HttpResponse.ofJson(200, page));

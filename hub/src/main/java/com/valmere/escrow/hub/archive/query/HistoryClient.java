@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.StorePositions;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
@@ -57,9 +58,11 @@ public final class HistoryClient {
         return callNode(node, createReadRequest(query), READ_TIMEOUT_MS).thenApply(HistoryResponse::getRendered);
     }
 
-    public CompletableFuture<RenderedResponse> rebuildStore(int store) {
-        HistoryRequest request =
-                HistoryRequest.newBuilder().setRebuildStore(store).build();
+    public CompletableFuture<RenderedResponse> rebuildStore(int store, StoreSeed.Target target) {
+        HistoryRequest request = HistoryRequest.newBuilder()
+                .setRebuildStore(store)
+                .setRebuildTarget(target)
+                .build();
         return callThisHub(Keys.getHomeShard(store, context.shardCount()), request, REBUILD_TIMEOUT_MS)
                 .thenApply(HistoryResponse::getRendered);
     }

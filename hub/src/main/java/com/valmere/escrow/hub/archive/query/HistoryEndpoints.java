@@ -2,8 +2,10 @@ package com.valmere.escrow.hub.archive.query;
 
 import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.wire.OperationQuery;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,15 +25,15 @@ public final class HistoryEndpoints {
 
     private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {
         return readOperations(createQuery(request)
-                .setAfterPosition(QueryParameters.getInteger(request, "after", 0, Long.MAX_VALUE, 0))
+                .setAfterPosition(request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0))
                 .setLimit(QueryParameters.getLimit(request)));
     }
 
     private CompletableFuture<HttpResponse> getOperation(HttpRequest request) {
         return readOperations(createQuery(request)
                 .setTill(request.getPathParameter("till"))
-                .setSequence(QueryParameters.parseInteger(
-                        "sequence", request.getPathParameter("sequence"), 0, Long.MAX_VALUE)));
+                .setSequence(
+                        HttpRequest.parseInteger("sequence", request.getPathParameter("sequence"), 0, Long.MAX_VALUE)));
     }
 
     private static OperationQuery.Builder createQuery(HttpRequest request) {
@@ -45,6 +47,12 @@ public final class HistoryEndpoints {
     }
 
     private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
-        return client.rebuildStore(QueryParameters.getStore(request)).thenApply(RenderedResponses::toHttp);
+        StoreSeed.Target target = switch (request.getQueryParameter("resync")) {
+            case null -> StoreSeed.Target.TARGET_NEW_NODES;
+            case "merge" -> StoreSeed.Target.TARGET_NONE;
+            case "restart" -> StoreSeed.Target.TARGET_RUNNING_STORE;
+            default -> throw Problem.ofInvalidField("resync", "must be \"merge\", \"restart\" or absent");
+        };
+        return client.rebuildStore(QueryParameters.getStore(request), target).thenApply(RenderedResponses::toHttp);
     }
 }

@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
@@ -51,6 +52,8 @@ final class RebuildCommands {
             storage.readHeader(extent)
                     .getTillsList()
                     .forEach(range -> maxSequenceByTill.merge(range.getTill(), range.getMaxSequence(), Math::max));
+        }
+        for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
         StoreSeed.Builder fullSeed = seed.toBuilder();
@@ -65,6 +68,27 @@ final class RebuildCommands {
                         .setFinalReport(createReport(shard, sumsByShard.get(shard - 1)))
                         .build())
                 .toList();
+    }
+
+    /**
+     * Returns the last extent with a connected operation that every shard has. A store releases its queued charges
+     * before it records such an operation, so nothing in an earlier extent is unreported.
+     */
+    private int findFirstUnreportedIndex(ArchiveStorage storage, List<Extent> extents) throws IOException {
+        long minCursor =
+                sessions.stream().mapToLong(SessionView::getCursor).min().orElseThrow();
+        for (int index = extents.size() - 1; index > 0; index--) {
+            if (extents.get(index).afterPosition() >= minCursor) {
+                continue;
+            }
+            BlockDecoder decoder = storage.openExtent(extents.get(index), 0);
+            for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
+                if (recorded.position() <= minCursor && recorded.mode() == Mode.CONNECTED) {
+                    return index;
+                }
+            }
+        }
+        return 0;
     }
 
     private void addOperation(RecordedOperation recorded) {

@@ -29,11 +29,6 @@ import java.util.stream.IntStream;
  * and gets the seed from which the new store starts. Repeating it is safe. Confined to the event loop.
  */
 public final class StoreRebuilder {
-    /** A store would need 950 years at its peak rate to use this many positions, or 30 years of an epoch a second. */
-    private static final long POSITIONS_PER_GENERATION = 1_000_000_000_000L;
-
-    private static final long EPOCHS_PER_GENERATION = 1_000_000_000L;
-
     private record Result(int store, long archivedPosition, long mergedPosition, long restartPosition) {}
 
     private final NodeContext context;
@@ -50,13 +45,13 @@ public final class StoreRebuilder {
         this.client = client;
     }
 
-    public CompletableFuture<RenderedResponse> rebuildStore(int store) {
+    public CompletableFuture<RenderedResponse> rebuildStore(int store, StoreSeed.Target target) {
         runningByStore.values().removeIf(CompletableFuture::isDone);
         return runningByStore.computeIfAbsent(
                 store,
                 _ -> forEachShard(shard -> getLostSession(store, shard))
-                        .thenCompose(sessions ->
-                                getAgreedPosition(store).thenCompose(position -> rebuildFrom(sessions, position)))
+                        .thenCompose(sessions -> getAgreedPosition(store)
+                                .thenCompose(position -> rebuildFrom(sessions, position, target)))
                         .thenApply(result -> HttpResponse.ofJson(200, result))
                         .exceptionally(failure -> failure.getCause() instanceof Problem problem
                                 ? problem.toResponse()
@@ -97,16 +92,15 @@ public final class StoreRebuilder {
                 });
     }
 
-    private CompletableFuture<Result> rebuildFrom(List<SessionView> sessions, long archivedPosition) {
+    private CompletableFuture<Result> rebuildFrom(
+            List<SessionView> sessions, long archivedPosition, StoreSeed.Target target) {
         int store = sessions.getFirst().getStore();
         long mergedPosition = Math.max(
                 archivedPosition,
                 sessions.stream().mapToLong(SessionView::getCursor).max().orElseThrow());
         long epoch = sessions.stream().mapToLong(SessionView::getEpoch).max().orElseThrow();
-        long generation = 1 + Math.max(mergedPosition / POSITIONS_PER_GENERATION, epoch / EPOCHS_PER_GENERATION);
-        StoreSeed seed = StoreSeed.newBuilder()
-                .setPosition(generation * POSITIONS_PER_GENERATION)
-                .setEpoch(generation * EPOCHS_PER_GENERATION)
+        StoreSeed seed = Generations.createNextSeed(mergedPosition, epoch)
+                .setTarget(target)
                 .setArchivedPosition(archivedPosition)
                 .build();
         List<Extent> extents = storage.getExtents(store, 0, archivedPosition);

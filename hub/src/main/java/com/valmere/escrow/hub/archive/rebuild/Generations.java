@@ -1,0 +1,21 @@
+package com.valmere.escrow.hub.archive.rebuild;
+
+import com.valmere.escrow.protocol.wire.StoreSeed;
+
+/** Divides a store's positions and epochs into ranges, so that each rebuild starts above all that came before. */
+public final class Generations {
+    /** A store would need 950 years at its peak rate to use this many positions, or 30 years of an epoch a second. */
+    private static final long POSITIONS_PER_GENERATION = 1_000_000_000_000L;
+
+    private static final long EPOCHS_PER_GENERATION = 1_000_000_000L;
+
+    private Generations() {}
+
+    /** Returns the start of the first generation after those of {@code position} and {@code epoch}. */
+    public static StoreSeed.Builder createNextSeed(long position, long epoch) {
+        long generation = 1 + Math.max(position / POSITIONS_PER_GENERATION, epoch / EPOCHS_PER_GENERATION);
+        return StoreSeed.newBuilder()
+                .setPosition(generation * POSITIONS_PER_GENERATION)
+                .setEpoch(generation * EPOCHS_PER_GENERATION);
+    }
+}
