@@ -160,6 +160,7 @@ public final class StoreNode implements Node {
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
         if (leader != null) {
             leader.getLink().handleMessage(gateway, HubMessage.parseFrom(payload));
+            uploader.checkGateway();
         }
     }
 

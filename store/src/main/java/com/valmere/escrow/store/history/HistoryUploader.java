@@ -84,6 +84,13 @@ public final class HistoryUploader {
         }
     }
 
+    /** Announces at once if the gateway has changed, as it does after a heal. The earlier one may no longer fetch. */
+    public void checkGateway() {
+        if (announceTimer != null && !gateway.get().equals(announcedGateway)) {
+            announceIfDue();
+        }
+    }
+
     private void announceIfDue() {
         long nowMs = context.loop().getMonotonicTimeMs();
         if (nowMs - lastFetchTimeMs >= FETCH_TIMEOUT_MS) {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
@@ -107,7 +108,11 @@ final class Reporter {
 
     Acknowledgement handleReply(NodeId gateway, Reply reply) {
         Stream stream = streams.get(reply.getShard() - 1);
-        gateways.handleReply(gateway, stream.shard, isSilent(stream.shard));
+        boolean wasSilent = isSilent(stream.shard);
+        // A new gateway restarts the upload of the history, so the store returns home only after its recovery.
+        if (wasSilent || state.getMode() == Mode.CONNECTED) {
+            gateways.handleReply(gateway, stream.shard, wasSilent);
+        }
         Acknowledgement acknowledgement = stream.window.handleReply(reply);
         if (acknowledgement == Acknowledgement.REWOUND
                 && state.getSession(stream.shard).isLive()) {
