@@ -51,14 +51,17 @@ public record StormScenario(long operationCount, Duration warmup, Duration durat
                     startStep(executor, () -> steps.runLoad(CheckedRun.listStores(chain), window, SCANNED_STORE_COUNT));
             CompletableFuture<?> watch = startStep(
                     executor, () -> steps.watchRecovery(window.measuredFromNs() + RECOVERY_TIMEOUT.toNanos()));
+            CompletableFuture<?> kill = startStep(
+                    executor,
+                    () -> steps.killLeaders(
+                            faults.killDelay().isZero() ? List.of() : nodes,
+                            window.measuredFromNs() + faults.killDelay().toNanos()));
             chain.sleepUntil(window.measuredFromNs());
             run.progress().accept("Healing " + cutStores.size() + " stores.");
             healTimeNs = chain.getTimeNs();
             faults.healLinks(chain, cutStores);
-            if (!faults.killDelay().isZero()) {
-                steps.killLeaders(nodes, healTimeNs + faults.killDelay().toNanos());
-            }
-            CompletableFuture.allOf(load, watch).join();
+
+            CompletableFuture.allOf(load, watch, kill).join();
         }
         steps.checkChain();
         return new StormReport(run.files(), healTimeNs).createFigures();

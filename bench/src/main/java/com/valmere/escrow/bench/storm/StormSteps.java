@@ -41,6 +41,9 @@ public final class StormSteps {
     /** After a lease has lapsed, the time in which the change of mode reaches the logs of all replicas. */
     private static final Duration MODE_CHANGE_TIME = Duration.ofSeconds(2);
 
+    /** How long before the kill the leaders are looked up: before the heal, while the hosts are not yet busy. */
+    private static final Duration LEADER_PROBE_LEAD = Duration.ofSeconds(10);
+
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
     private static final int CONCURRENT_IMPORT_COUNT = 16;
@@ -154,11 +157,16 @@ public final class StormSteps {
         if (candidates.isEmpty()) {
             return;
         }
-        // Well before the kill, so that no host takes the successor of a killed leader for its target.
-        chain.sleepUntil(killTimeNs - Duration.ofSeconds(2).toNanos());
+        chain.sleepUntil(killTimeNs - LEADER_PROBE_LEAD.toNanos());
         List<NodePlacement> leaders = chain.listLeaders(candidates).stream()
                 .map(chain.getDeployment()::getNode)
                 .toList();
+        if (chain.getTimeNs() > killTimeNs && !leaders.isEmpty()) {
+            // These may be the successors of leaders that other hosts have killed.
+            run.progress()
+                    .accept("Killed no leader here, because the time of the kill had passed when they were found.");
+            return;
+        }
         NodeProcesses processes = new NodeProcesses(chain.getDirectory());
         chain.sleepUntil(killTimeNs);
         processes.killNodes(leaders);
