@@ -1,10 +1,11 @@
 package com.valmere.escrow.directory;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.directory.wire.PageBody;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The unit of storage and of transfer: up to {@link #MAX_ENTRY_COUNT} allowances in key order. Immutable.
@@ -103,11 +104,5 @@ public final class Page {
         }
         long gapCount = Math.max(0, levelIndexes.size() - 1);
         return body.getGapSizeBytes() >= 0 && body.getKeyGaps().size() == gapCount * body.getGapSizeBytes();
-    }
-
-    private static int computeChecksum(ByteString bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.toByteArray());
-        return (int) checksum.getValue();
     }
 }

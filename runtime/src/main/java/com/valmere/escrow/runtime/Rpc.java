@@ -7,7 +7,6 @@ import com.google.protobuf.Parser;
 import com.valmere.escrow.runtime.wire.RpcEnvelope;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 
 /** Both ends of a request-response protocol on one {@link Channel}. Confined to the node's event loop. */
@@ -78,7 +77,7 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
             if (failure == null) {
                 envelope.setResponse(response.toByteString());
             } else {
-                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                Throwable cause = Futures.unwrapFailure(failure);
                 envelope.setError(String.valueOf(cause));
             }
             send(client, envelope);

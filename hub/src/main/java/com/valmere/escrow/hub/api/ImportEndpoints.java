@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.api;
 import com.valmere.escrow.hub.api.ImportParser.ShardCommand;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
@@ -37,8 +38,7 @@ final class ImportEndpoints {
     private void addRoute(Routes routes, String path, BiFunction<ImportParser, byte[], List<ShardCommand>> parse) {
         routes.add("POST", path, Routes.Access.ADMIN, request -> {
             if (runningImportCount == MAX_CONCURRENT_IMPORT_COUNT) {
-                throw new Problem(
-                        429, "overloaded", "this node already runs " + runningImportCount + " import requests");
+                throw Problem.ofOverload("this node already runs " + runningImportCount + " import requests");
             }
             runningImportCount++;
             byte[] body = request.getBody();
@@ -49,9 +49,7 @@ final class ImportEndpoints {
     }
 
     private CompletableFuture<HttpResponse> submitCommands(List<ShardCommand> commands) {
-        return Shards.joinAll(commands.stream()
-                        .map(command -> shards.submit(command.shard(), command.command()))
-                        .toList())
+        return Futures.awaitAll(commands.stream().map(command -> shards.submit(command.shard(), command.command())))
                 .thenApply(results -> HttpResponse.ofJson(
                         200,
                         new ImportCounts(

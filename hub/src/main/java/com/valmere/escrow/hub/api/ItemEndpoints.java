@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.api;
 
 import com.valmere.escrow.hub.outbox.ApiValues;
-import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;
@@ -15,6 +14,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.json.StrictJsonReader;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -210,7 +210,7 @@ final class ItemEndpoints {
                                 "the adjustment still waits for stores to release units; send the same request again");
                     }
                     // Only the first result tells whether an earlier HTTP request used the key.
-                    return Callbacks.delay(context.loop(), ADJUSTMENT_POLL_INTERVAL_MS)
+                    return Futures.createTimer(context.loop(), ADJUSTMENT_POLL_INTERVAL_MS)
                             .thenCompose(_ -> submitUntilDecided(shard, adjustment, deadlineMs))
                             .thenApply(decided -> decided.toBuilder()
                                     .setIsReplayed(result.getIsReplayed())

@@ -1,11 +1,11 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -79,7 +79,7 @@ final class Propagation {
         return counter.get()
                 .thenCompose(count -> count == 0 || context.loop().getMonotonicTimeMs() >= deadlineMs
                         ? CompletableFuture.completedFuture(count)
-                        : Callbacks.delay(context.loop(), POLL_INTERVAL_MS)
+                        : Futures.createTimer(context.loop(), POLL_INTERVAL_MS)
                                 .thenCompose(_ -> pollUntilZero(counter, deadlineMs)));
     }
 }

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.List;
@@ -52,12 +53,7 @@ record Shards(LedgerClient client, int count) {
     }
 
     <T> CompletableFuture<List<T>> callAll(IntFunction<CompletableFuture<T>> call) {
-        return joinAll(IntStream.rangeClosed(1, count).mapToObj(call).toList());
-    }
-
-    static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+        return Futures.awaitAll(IntStream.rangeClosed(1, count).mapToObj(call));
     }
 
     private static CommandResult checkStatus(LedgerCommand.Builder command, CommandResult result) {

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.feed;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.wire.FeedEntry;
@@ -12,7 +14,6 @@ import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,10 +128,8 @@ final class FeedCursor {
     }
 
     private static String encodeState(ByteString bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.asReadOnlyByteBuffer());
         return VERSION_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray()) + "."
-                + Long.toHexString(checksum.getValue());
+                + Integer.toHexString(computeChecksum(bytes));
     }
 
     private static FeedPosition decodeState(String text) {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.feed;
 
 import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.outbox.ActionDocuments;
 import com.valmere.escrow.hub.outbox.ApiValues;
 import com.valmere.escrow.hub.wire.Adjustment;
@@ -9,6 +8,7 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
 import java.util.List;

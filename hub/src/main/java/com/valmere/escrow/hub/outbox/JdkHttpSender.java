@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.outbox;
 
+import com.valmere.escrow.runtime.Futures;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -8,7 +9,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,7 @@ public final class JdkHttpSender implements HttpSender {
     }
 
     private static Result classifyFailure(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = Futures.unwrapFailure(failure);
         // The exception's message is left out, because it may quote a URL that holds a secret.
         String reason = cause.getClass().getSimpleName();
         boolean isConnectFailure = cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;

@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.outbox;
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.DeliveryQueue.Turn;
-import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
@@ -15,6 +14,7 @@ import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.Json;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -104,8 +104,7 @@ public final class Outbox {
             LedgerCommand command = LedgerCommand.newBuilder()
                     .setUpdateSettings(LedgerSettings.newBuilder().setSendsCompensationNotices(hasWebhook))
                     .build();
-            Callbacks.runAfter(
-                    context.loop(), submitter.submit(command), _ -> {}, () -> isWebhookSettingChecked = false);
+            Futures.runAfter(context.loop(), submitter.submit(command), _ -> {}, () -> isWebhookSettingChecked = false);
         }
     }
 
@@ -157,7 +156,7 @@ public final class Outbox {
         attemptCounter.accept(1);
         byte[] body = Json.MAPPER.writeValueAsBytes(ActionDocuments.describeRequest(action));
         boolean wasOpen = action.getProgress().getIsAttemptOpen();
-        Callbacks.runAfter(
+        Futures.runAfter(
                 context.loop(),
                 sender.post(receiver.url(), ActionDocuments.getIdempotencyKey(action), body),
                 result -> commitProgress(
@@ -178,7 +177,7 @@ public final class Outbox {
                 .setId(id)
                 .setExpectedRevision(expectedRevision)
                 .setProgress(progress);
-        Callbacks.runAfter(
+        Futures.runAfter(
                 context.loop(),
                 submitter.submit(
                         LedgerCommand.newBuilder().setUpdateAction(update).build()),

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.records;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.RecordFileImage;
 import com.valmere.escrow.replication.CorruptStateException;
@@ -14,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +58,13 @@ public final class RecordFile {
 
     /** Replaces any earlier value of {@code key}. */
     public void put(ByteString key, ByteString value) {
-        int keyChecksum = computeChecksum(key.asReadOnlyByteBuffer());
+        int keyChecksum = computeChecksum(key);
         ByteBuffer entry = ByteBuffer.allocate(Header.SIZE_BYTES + key.size() + value.size())
                 .putLong(getHeadOffset(keyChecksum))
                 .putInt(keyChecksum)
                 .putInt(key.size())
                 .putInt(value.size())
-                .putInt(computeChecksum(value.asReadOnlyByteBuffer()));
+                .putInt(computeChecksum(value));
         entry.putInt(computeChecksum(entry.duplicate().flip()));
         key.concat(value).copyTo(entry);
         headOffsetByBucket.put(Math.floorMod(keyChecksum, BUCKET_COUNT), writtenSizeBytes + buffer.size());
@@ -74,7 +75,7 @@ public final class RecordFile {
     }
 
     public @Nullable ByteString get(ByteString key) {
-        int keyChecksum = computeChecksum(key.asReadOnlyByteBuffer());
+        int keyChecksum = computeChecksum(key);
         for (long offset = getHeadOffset(keyChecksum); offset != NO_OFFSET; ) {
             Header header = readHeader(offset);
             if (header.keyChecksum() == keyChecksum) {
@@ -134,7 +135,7 @@ public final class RecordFile {
 
     private ByteString readVerified(long offset, int sizeBytes, int expectedChecksum) {
         ByteBuffer bytes = readBytes(offset, sizeBytes);
-        if (computeChecksum(bytes.duplicate()) != expectedChecksum) {
+        if (computeChecksum(bytes) != expectedChecksum) {
             throw reportCorruption(offset);
         }
         return ByteString.copyFrom(bytes);
@@ -180,11 +181,5 @@ public final class RecordFile {
         CorruptStateException corruption = new CorruptStateException(FILE_NAME + " is corrupt at offset " + offset);
         corruptionListener.accept(corruption);
         return corruption;
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 }

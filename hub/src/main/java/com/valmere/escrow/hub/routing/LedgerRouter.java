@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
@@ -93,7 +94,7 @@ public final class LedgerRouter implements LedgerClient {
             if (context.loop().getMonotonicTimeMs() >= deadlineMs) {
                 throw new UnavailableException(context.id() + " cannot reach a leader of shard " + shard);
             }
-            return Callbacks.delay(context.loop(), RETRY_DELAY_MS)
+            return Futures.createTimer(context.loop(), RETRY_DELAY_MS)
                     .thenCompose(_ -> callLeader(shard, attempt, deadlineMs));
         });
     }

@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.session;
 import static java.util.Objects.requireNonNull;
 
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
@@ -12,6 +11,7 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -116,7 +116,7 @@ final class ReportQueue {
         };
         LedgerCommand command =
                 LedgerCommand.newBuilder().setMergeReport(received.report()).build();
-        Callbacks.runAfter(
+        Futures.runAfter(
                 loop,
                 submitter.submit(command, stagedCost),
                 result -> {
@@ -146,7 +146,7 @@ final class ReportQueue {
             isConfirmingLeadership = false;
             confirmRenewals();
         };
-        Callbacks.runAfter(
+        Futures.runAfter(
                 loop,
                 replica.awaitReadBarrier(),
                 _ -> {

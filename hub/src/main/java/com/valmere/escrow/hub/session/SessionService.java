@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -17,6 +16,7 @@ import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -143,7 +143,7 @@ public final class SessionService {
                     .setTick(Tick.getDefaultInstance())
                     .build();
             Runnable finish = () -> hasSubmittedTick = false;
-            Callbacks.runAfter(context.loop(), submitter.submit(tick), _ -> finish.run(), finish);
+            Futures.runAfter(context.loop(), submitter.submit(tick), _ -> finish.run(), finish);
         }
     }
 }

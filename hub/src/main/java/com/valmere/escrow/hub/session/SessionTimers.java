@@ -1,11 +1,11 @@
 package com.valmere.escrow.hub.session;
 
-import com.valmere.escrow.hub.routing.Callbacks;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +81,6 @@ final class SessionTimers {
     private void submitTimeout(StoreLink link, LedgerCommand.Builder command) {
         link.hasSubmittedTimeout = true;
         Runnable finish = () -> link.hasSubmittedTimeout = false;
-        Callbacks.runAfter(context.loop(), submitter.submit(command.build()), _ -> finish.run(), finish);
+        Futures.runAfter(context.loop(), submitter.submit(command.build()), _ -> finish.run(), finish);
     }
 }

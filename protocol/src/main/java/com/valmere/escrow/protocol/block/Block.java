@@ -1,5 +1,7 @@
 package com.valmere.escrow.protocol.block;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.Identity;
@@ -8,7 +10,6 @@ import com.valmere.escrow.protocol.wire.Chunk;
 import com.valmere.escrow.protocol.wire.Fetch;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * A range of one store's history, with verified checksums. Immutable.
@@ -164,11 +165,5 @@ public final class Block {
     private static int readInt(ByteString input, int offset) {
         return ByteBuffer.wrap(input.substring(offset, offset + Integer.BYTES).toByteArray())
                 .getInt();
-    }
-
-    private static int computeChecksum(ByteString input) {
-        CRC32C checksum = new CRC32C();
-        input.asReadOnlyByteBufferList().forEach(checksum::update);
-        return (int) checksum.getValue();
     }
 }

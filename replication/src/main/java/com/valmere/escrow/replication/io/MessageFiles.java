@@ -2,6 +2,7 @@ package com.valmere.escrow.replication.io;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import java.io.IOException;

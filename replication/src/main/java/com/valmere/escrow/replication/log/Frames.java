@@ -1,6 +1,6 @@
 package com.valmere.escrow.replication.log;
 
-import static com.valmere.escrow.replication.io.Checksums.computeChecksum;
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.replication.log;
 
-import static com.valmere.escrow.replication.io.Checksums.computeChecksum;
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.valmere.escrow.replication.io.Directories;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.replication.snapshot;
 
-import static com.valmere.escrow.replication.io.Checksums.computeChecksum;
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.wire.SnapshotFile;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.replication.io.Checksums;
+import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.replication.wire.Entry;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;

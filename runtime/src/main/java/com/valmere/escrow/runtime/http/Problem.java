@@ -26,6 +26,11 @@ public final class Problem extends RuntimeException {
         return new Problem(400, "invalid_field", field + " " + reason).addMember("field", field);
     }
 
+    /** Returns a 429 problem for a request that was not started, because of the limit that {@code reason} names. */
+    public static Problem ofOverload(String reason) {
+        return new Problem(429, "overloaded", reason + "; send the request again").addHeader("Retry-After", "1");
+    }
+
     public Problem addMember(String name, Object value) {
         members.put(name, value);
         return this;

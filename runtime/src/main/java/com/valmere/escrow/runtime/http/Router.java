@@ -1,6 +1,7 @@
 package com.valmere.escrow.runtime.http;
 
 import com.valmere.escrow.protocol.json.InvalidRequestException;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.OverloadedException;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.net.URLDecoder;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -131,15 +131,14 @@ public final class Router implements Routes {
         }
 
         private HttpResponse describeFailure(Throwable failure) {
-            return switch (failure) {
-                case CompletionException wrapper when wrapper.getCause() != null -> describeFailure(wrapper.getCause());
+            return switch (Futures.unwrapFailure(failure)) {
                 case Problem problem -> problem.toResponse();
                 case InvalidRequestException e ->
                     new Problem(e.getStatus(), e.getCode(), String.valueOf(e.getMessage()))
                             .addMember("field", e.getField())
                             .toResponse();
                 case OverloadedException e ->
-                    new Problem(429, "overloaded", String.valueOf(e.getMessage())).toResponse();
+                    Problem.ofOverload(String.valueOf(e.getMessage())).toResponse();
                 case UnavailableException e ->
                     new Problem(503, "no_quorum", String.valueOf(e.getMessage())).toResponse();
                 default -> {

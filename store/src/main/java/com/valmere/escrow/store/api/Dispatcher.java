@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.OverloadedException;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +129,7 @@ final class Dispatcher {
             if (failure == null) {
                 closeCall(open, response, null);
             } else if (attemptNumber == open.attemptCount) {
-                handleFailure(open, failure instanceof CompletionException ? failure.getCause() : failure);
+                handleFailure(open, Futures.unwrapFailure(failure));
             }
         });
     }

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.Prefetch;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -88,9 +89,8 @@ final class TillWrites {
         if (attempt.getUnknownSkusCount() > 0
                 && mayLearnSkus(attempt)
                 && context.loop().getMonotonicTimeMs() < deadlineMs) {
-            CompletableFuture<Void> delay = new CompletableFuture<>();
-            context.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> delay.complete(null));
-            return delay.thenCompose(_ -> parseAndSubmit(type, body, deadlineMs));
+            return Futures.createTimer(context.loop(), CATALOG_POLL_INTERVAL_MS)
+                    .thenCompose(_ -> parseAndSubmit(type, body, deadlineMs));
         }
         return submitWrite(attempt, deadlineMs);
     }

@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.log;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -64,7 +66,7 @@ final class ActiveSegment {
         reserveBuffer(SegmentReader.FRAME_SIZE_BYTES + length);
         int payloadStart = buffer.position() + SegmentReader.FRAME_SIZE_BYTES;
         record.writeTo(CodedOutputStream.newInstance(buffer.array(), payloadStart, length));
-        buffer.putInt(length).putInt(LogFiles.computeChecksum(buffer.array(), payloadStart, length));
+        buffer.putInt(length).putInt(computeChecksum(buffer.array(), payloadStart, length));
         buffer.position(payloadStart + length);
         int offset = sizeBytes;
         countRecord(offset, offset + SegmentReader.FRAME_SIZE_BYTES + length);

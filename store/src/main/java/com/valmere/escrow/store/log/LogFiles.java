@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /** The directory of the event log: file names, file headers and the handling of corruption. Thread-safe. */
 public final class LogFiles {
@@ -56,12 +55,6 @@ public final class LogFiles {
 
     static ByteBuffer putHeader(ByteBuffer buffer) {
         return buffer.putInt(MAGIC).putInt(FORMAT_VERSION);
-    }
-
-    static int computeChecksum(byte[] bytes, int offset, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, length);
-        return (int) checksum.getValue();
     }
 
     LogSettings getSettings() {

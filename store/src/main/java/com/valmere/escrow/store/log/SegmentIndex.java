@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.log;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.valmere.escrow.runtime.DiskFile;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -34,7 +36,7 @@ final class SegmentIndex {
                 if (slot == firstSlot || slot % PAGE_SLOT_COUNT == 0) {
                     int pageOffset = getFileSize(slot);
                     file.read(pageOffset, page.clear());
-                    int checksum = LogFiles.computeChecksum(page.array(), 0, PAGE_DATA_SIZE_BYTES);
+                    int checksum = computeChecksum(page.array(), 0, PAGE_DATA_SIZE_BYTES);
                     if (page.getInt(PAGE_DATA_SIZE_BYTES) != checksum) {
                         throw LogFiles.describeCorruption(name, pageOffset);
                     }
@@ -79,7 +81,7 @@ final class SegmentIndex {
             int pageOffset = file.position();
             file.asLongBuffer().put(slots, 2 * slot, 2 * PAGE_SLOT_COUNT);
             file.position(pageOffset + PAGE_DATA_SIZE_BYTES);
-            file.putInt(LogFiles.computeChecksum(file.array(), pageOffset, PAGE_DATA_SIZE_BYTES));
+            file.putInt(computeChecksum(file.array(), pageOffset, PAGE_DATA_SIZE_BYTES));
         }
         return file.flip();
     }

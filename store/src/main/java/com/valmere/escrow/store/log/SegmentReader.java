@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.log;
 
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -61,8 +63,7 @@ final class SegmentReader implements Closeable {
         }
         fillBuffer(FRAME_SIZE_BYTES + length);
         int payloadStart = buffer.position() + FRAME_SIZE_BYTES;
-        if (buffer.getInt(payloadStart - Integer.BYTES)
-                != LogFiles.computeChecksum(buffer.array(), payloadStart, length)) {
+        if (buffer.getInt(payloadStart - Integer.BYTES) != computeChecksum(buffer.array(), payloadStart, length)) {
             throw LogFiles.describeCorruption(LogFiles.getLogName(startPosition), offset);
         }
         buffer.position(payloadStart + length);

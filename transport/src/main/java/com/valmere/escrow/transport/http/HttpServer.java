@@ -130,8 +130,7 @@ public final class HttpServer {
     }
 
     static Problem createOverloadProblem(String limit) {
-        return new Problem(429, "overloaded", "the node is at its limit of " + limit + "; send the request again")
-                .addHeader("Retry-After", "1");
+        return Problem.ofOverload("the node is at its limit of " + limit);
     }
 
     private void authorize(@Nullable String header, Access access) {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.archive.audit;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.async.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
@@ -11,6 +10,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class ArchiveSummer {
     }
 
     CompletableFuture<Result> sumHistory() {
-        return Futures.delay(context.loop(), cut.getDelayMs())
+        return Futures.createTimer(context.loop(), cut.getDelayMs())
                 .thenCompose(_ -> awaitCut())
                 .thenCompose(_ -> sumStores())
                 .thenCompose(_ -> context.loop().runInBackground(this::createResult));

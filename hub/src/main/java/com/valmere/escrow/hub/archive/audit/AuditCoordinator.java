@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.audit;
 
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.wire.AuditCut;
@@ -13,6 +12,7 @@ import com.valmere.escrow.hub.wire.ShardAudit;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,10 +1,10 @@
 package com.valmere.escrow.hub.archive.audit;
 
 import com.valmere.escrow.hub.api.QueryParameters;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.wire.CompareOptions;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -99,7 +99,7 @@ public final class AuditEndpoint {
     /** Starts {@code job} unless {@code id} is known, and waits a limited time for its result. */
     private CompletableFuture<HttpResponse> pollJob(String id, Supplier<CompletableFuture<?>> job) {
         if (!resultById.containsKey(id) && resultById.size() == MAX_JOB_COUNT) {
-            throw new Problem(429, "overloaded", "this node holds " + MAX_JOB_COUNT + " audits; retry in a minute");
+            throw Problem.ofOverload("this node holds " + MAX_JOB_COUNT + " audits for up to a minute");
         }
         CompletableFuture<HttpResponse> result = resultById.computeIfAbsent(
                 id,

@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.archive.audit;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.ledger.LedgerView;
@@ -21,6 +20,7 @@ import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPageRequest;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -127,7 +127,7 @@ public final class AuditSession {
         if (remainingPollCount == 0) {
             throw new UnavailableException("its ledger replica is still catching up");
         }
-        return Futures.delay(loop, CATCH_UP_POLL_INTERVAL_MS)
+        return Futures.createTimer(loop, CATCH_UP_POLL_INTERVAL_MS)
                 .thenCompose(_ -> captureLedgerAt(ledgerIndex, remainingPollCount - 1));
     }
 

@@ -1,8 +1,8 @@
 package com.valmere.escrow.hub.archive.audit;
 
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.wire.AuditRequest;
 import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;

@@ -1,12 +1,12 @@
 package com.valmere.escrow.hub.archive.audit;
 
 import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
 import java.util.Arrays;

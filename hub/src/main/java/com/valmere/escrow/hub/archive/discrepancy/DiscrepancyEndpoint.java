@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.archive.discrepancy;
 
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.api.QueryParameters;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.wire.ExcessReturn;
@@ -13,6 +12,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;

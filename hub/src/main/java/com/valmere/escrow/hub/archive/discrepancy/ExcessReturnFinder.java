@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.discrepancy;
 
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.async.TaskQueue;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
@@ -11,6 +10,7 @@ import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.Operation.OriginalSale;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.archive.discrepancy;
 
 import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -10,6 +9,7 @@ import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.util.concurrent.CompletableFuture;

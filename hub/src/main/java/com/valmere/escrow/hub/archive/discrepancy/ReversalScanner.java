@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.discrepancy;
 
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.async.TaskQueue;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
@@ -15,6 +14,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;

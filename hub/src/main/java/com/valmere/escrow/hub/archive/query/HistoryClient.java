@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.query;
 
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.wire.AuditRequest;
 import com.valmere.escrow.hub.wire.AuditResponse;
 import com.valmere.escrow.hub.wire.HistoryRequest;
@@ -10,6 +9,7 @@ import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;

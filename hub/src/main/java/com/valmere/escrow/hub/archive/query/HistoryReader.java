@@ -69,7 +69,7 @@ public final class HistoryReader {
 
     public CompletableFuture<RenderedResponse> readOperations(OperationQuery query) {
         if (openReadCount == MAX_OPEN_READ_COUNT) {
-            return renderProblem(new Problem(429, "overloaded", "too many history reads are open; retry later"));
+            return renderProblem(Problem.ofOverload("too many history reads are open"));
         }
         openReadCount++;
         return scanArchive(query)

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.archive.rebuild;
 
 import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.async.Futures;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
@@ -15,6 +14,7 @@ import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;

@@ -1,9 +1,9 @@
-package com.valmere.escrow.hub.archive.async;
+package com.valmere.escrow.runtime;
 
-import com.valmere.escrow.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -13,7 +13,18 @@ public final class Futures {
 
     private Futures() {}
 
-    public static CompletableFuture<Void> delay(EventLoop loop, long delayMs) {
+    /**
+     * Runs one of the callbacks as a task of {@code loop}. A bug in it therefore halts the node, whereas a dependent
+     * stage of {@code future} would capture the exception unseen.
+     */
+    public static <T> void runAfter(
+            EventLoop loop, CompletableFuture<T> future, Consumer<T> onSuccess, Runnable onFailure) {
+        future.whenComplete(
+                (value, failure) -> loop.execute(failure == null ? () -> onSuccess.accept(value) : onFailure));
+    }
+
+    /** Returns a future that completes on {@code loop} after {@code delayMs}. */
+    public static CompletableFuture<Void> createTimer(EventLoop loop, long delayMs) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         loop.schedule(delayMs, () -> result.complete(null));
         return result;
@@ -46,9 +57,14 @@ public final class Futures {
         });
     }
 
+    /** Removes the {@link CompletionException} in which a dependent stage receives a failure. */
+    public static Throwable unwrapFailure(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return failure instanceof CompletionException && cause != null ? cause : failure;
+    }
+
     public static String describeFailure(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = unwrapFailure(failure);
         return cause.getMessage() == null ? cause.toString() : cause.getMessage();
     }
 }
