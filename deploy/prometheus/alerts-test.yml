@@ -12,8 +12,8 @@ tests:
       - eval_time: 6m
         alertname: EscrowNodeDown
         exp_alerts:
-          - exp_labels: {severity: warning, job: escrow, role: store, group: "1", node: store-1-1}
-            exp_annotations: {summary: "store-1-1 is down, and its group has no redundancy."}
+          - exp_labels: {severity: warning, job: escrow, role: store, group: '1', node: store-1-1}
+            exp_annotations: {summary: 'store-1-1 is down, and its group has no redundancy.'}
 
   - name: a shard without a leader alerts, even if none of its nodes can be scraped
     interval: 1m
@@ -25,8 +25,8 @@ tests:
       - eval_time: 2m
         alertname: EscrowShardWithoutLeader
         exp_alerts:
-          - exp_labels: {severity: critical, group: "2"}
-            exp_annotations: {summary: "Shard 2 has no leader, so every store is limited to its slices."}
+          - exp_labels: {severity: critical, group: '2'}
+            exp_annotations: {summary: 'Shard 2 has no leader, so every store is limited to its slices.'}
 
   - name: partitioned stores are counted at the shard's leader, not at a stale follower
     interval: 1m
@@ -41,7 +41,7 @@ tests:
         alertname: EscrowStoresPartitioned
         exp_alerts:
           - exp_labels: {severity: warning, mode: partitioned}
-            exp_annotations: {summary: "3 stores are cut off."}
+            exp_annotations: {summary: '3 stores are cut off.'}
 
   - name: actions in doubt and failed ones alert until they are resolved
     interval: 1m
@@ -53,8 +53,8 @@ tests:
       - eval_time: 3m
         alertname: EscrowExternalActionsNeedOperator
         exp_alerts:
-          - exp_labels: {severity: warning, instance: leader, group: "2"}
-            exp_annotations: {summary: "3 external actions of shard 2 are in doubt or have failed."}
+          - exp_labels: {severity: warning, instance: leader, group: '2'}
+            exp_annotations: {summary: '3 external actions of shard 2 are in doubt or have failed.'}
       - {eval_time: 15m, alertname: EscrowExternalActionsNeedOperator}
 
   - name: refusals for lack of stock are not failures
@@ -67,5 +67,5 @@ tests:
       - eval_time: 15m
         alertname: EscrowRequestsFailing
         exp_alerts:
-          - exp_labels: {severity: critical, role: store, group: "2"}
-            exp_annotations: {summary: "The store group 2 answers over 5% of requests with 429 or 5xx."}
+          - exp_labels: {severity: critical, role: store, group: '2'}
+            exp_annotations: {summary: 'The store group 2 answers over 5% of requests with 429 or 5xx.'}

@@ -10,40 +10,40 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} is down, and its group has no redundancy."
+          summary: '{{ $labels.node }} is down, and its group has no redundancy.'
 
       - alert: EscrowNodeNotReady
         expr: escrow_node_ready == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} runs, but has not caught up and does not vote."
+          summary: '{{ $labels.node }} runs, but has not caught up and does not vote.'
 
       - alert: EscrowNodeRestarting
         expr: changes(process_start_time_seconds{job="escrow"}[30m]) >= 3
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} restarted {{ $value }} times in 30 minutes."
+          summary: '{{ $labels.node }} restarted {{ $value }} times in 30 minutes.'
 
       - alert: EscrowDiskAlmostFull
         expr: escrow_disk_free_bytes / escrow_disk_size_bytes < 0.1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.node }} has less than 10% free."
+          summary: 'The disk of {{ $labels.node }} has less than 10% free.'
 
       - alert: EscrowDiskSlow
         expr: histogram_quantile(0.99, rate(escrow_raft_sync_seconds_bucket[5m])) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 fsync of {{ $labels.node }} exceeds 50 ms."
+          summary: 'The p99 fsync of {{ $labels.node }} exceeds 50 ms.'
 
       - alert: EscrowHeapAlmostFull
         expr: min_over_time(escrow_heap_used_bytes[10m]) / escrow_heap_max_bytes > 0.85
         labels: {severity: warning}
         annotations:
-          summary: "The heap of {{ $labels.node }} stayed above 85% of its limit for 10 minutes."
+          summary: 'The heap of {{ $labels.node }} stayed above 85% of its limit for 10 minutes.'
 
   - name: escrow-consensus
     rules:
@@ -52,7 +52,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Store {{ $labels.group }} has no leader, and cannot sell."
+          summary: 'Store {{ $labels.group }} has no leader, and cannot sell.'
 
       - alert: EscrowShardWithoutLeader
         expr: >
@@ -61,13 +61,13 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Shard {{ $labels.group }} has no leader, so every store is limited to its slices."
+          summary: 'Shard {{ $labels.group }} has no leader, so every store is limited to its slices.'
 
       - alert: EscrowFrequentElections
         expr: max by (role, group) (delta(escrow_raft_term[15m])) > 10
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.role }} group {{ $labels.group }} had more than 10 elections in 15 minutes."
+          summary: 'The {{ $labels.role }} group {{ $labels.group }} had more than 10 elections in 15 minutes.'
 
   - name: escrow-sales
     rules:
@@ -78,7 +78,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 wait for a sale at store {{ $labels.group }} exceeds 50 ms."
+          summary: 'The p99 wait for a sale at store {{ $labels.group }} exceeds 50 ms.'
 
       - alert: EscrowRequestsFailing
         expr: >
@@ -87,7 +87,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The {{ $labels.role }} group {{ $labels.group }} answers over 5% of requests with 429 or 5xx."
+          summary: 'The {{ $labels.role }} group {{ $labels.group }} answers over 5% of requests with 429 or 5xx.'
 
   - name: escrow-ledger
     rules:
@@ -99,21 +99,21 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} stores are cut off."
+          summary: '{{ $value }} stores are cut off.'
 
       - alert: EscrowRecoverySlow
         expr: max by (group) (escrow_store_mode{mode="recovery"} and on (instance) escrow_raft_leader == 1) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Store {{ $labels.group }} has been in recovery for 5 minutes."
+          summary: 'Store {{ $labels.group }} has been in recovery for 5 minutes.'
 
       - alert: EscrowExternalActionsStuck
         expr: min_over_time(escrow_hub_pending_external_actions[30m]) > 0 and on (instance) escrow_raft_leader == 1
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The outbox of shard {{ $labels.group }} has not been empty for 30 minutes."
+          summary: 'The outbox of shard {{ $labels.group }} has not been empty for 30 minutes.'
 
       - alert: EscrowExternalActionsNeedOperator
         expr: >-
@@ -122,14 +122,14 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} external actions of shard {{ $labels.group }} are in doubt or have failed."
+          summary: '{{ $value }} external actions of shard {{ $labels.group }} are in doubt or have failed.'
 
       - alert: EscrowArchiveCorrupted
         expr: escrow_archive_corrupted_files > 0
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.node }} has history files that no other hub has repaired."
+          summary: '{{ $labels.node }} has history files that no other hub has repaired.'
 
   - name: escrow-access
     rules:
@@ -144,7 +144,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.node }} cannot load its credentials file, and would not start again."
+          summary: '{{ $labels.node }} cannot load its credentials file, and would not start again.'
 
       - alert: EscrowPeerRejected
         expr: rate(escrow_peer_rejected_connections_total[5m]) > 0 or rate(escrow_peer_rejected_messages_total[5m]) > 0

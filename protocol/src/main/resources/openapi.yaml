@@ -764,7 +764,11 @@ paths:
             schema:
               type: object
               properties:
-                force: {type: boolean, description: Do not wait for the store. Its unreported sales are merged only if it reconnects.}
+                force:
+                  {
+                    type: boolean,
+                    description: Do not wait for the store. Its unreported sales are merged only if it reconnects.,
+                  }
       responses:
         '200': {$ref: '#/components/responses/StoreProgress'}
         '202':
@@ -1061,10 +1065,12 @@ paths:
                         kind: {enum: [history_gap, excess_return, parked_points]}
                         account: {type: string, description: 'parked_points: the unknown account.'}
                         points: {type: integer, description: 'The parked points, or those reversed in excess.'}
-                        original: {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
+                        original:
+                          {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
                         is_original_found: {type: boolean}
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
-                        reversals: {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
+                        reversals:
+                          {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
                         store: {type: integer, description: 'history_gap: the rebuilt store.'}
                         archived_position: {type: integer, description: The end of the history before the gap.}
                         merged_position: {type: integer, description: Balances include the lost operations up to here.}
@@ -1487,8 +1493,10 @@ components:
       properties:
         store: {$ref: '#/components/schemas/Store'}
         mode: {type: string, examples: [connected, partitioned, recovery]}
-        merged_position: {$ref: '#/components/schemas/Count', description: The last position that every shard has merged.}
-        archived_position: {$ref: '#/components/schemas/Count', description: The last position that this hub has archived.}
+        merged_position:
+          {$ref: '#/components/schemas/Count', description: The last position that every shard has merged.}
+        archived_position:
+          {$ref: '#/components/schemas/Count', description: The last position that this hub has archived.}
         epoch: {$ref: '#/components/schemas/Count'}
         open_claim_count: {$ref: '#/components/schemas/Count', description: Possible overruns that await settlement.}
         is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}
@@ -1557,7 +1565,8 @@ components:
           $ref: '#/components/schemas/Points'
           description: The most points of one account that a partitioned store may spend without an exclusive slice.
         reclaim_policy: {enum: [full, none, forecast]}
-        is_uniform: {type: boolean, readOnly: true, description: False if an update reached only some shards. Repeat it.}
+        is_uniform:
+          {type: boolean, readOnly: true, description: False if an update reached only some shards. Repeat it.}
     Counters:
       type: object
       properties:

@@ -7,10 +7,12 @@
  * @typedef {{sku: string, name: string, unit: string, on_hand: number, debt: number, sold: number, held: number,
  *     pool: number, compensated: number, oversell_limit: number, blocked: boolean}} Item
  * @typedef {{store: number, held: number, mode: string, has_applied_directives: boolean}} Slice
- * @typedef {{id: number, sku?: string, account?: string, store: number, quantity: number, action: string,
+ * @typedef {{id: number, kind: string, gift_card_id?: string,
+ *     sku?: string, account?: string, store: number, quantity: number, action: string,
  *     recorded_at: string}} Compensation
  * @typedef {{id: number, store: number, state: string, supplier?: string, amount?: number,
- *     compensation?: Compensation, attempt_count: number, detail: string, recorded_at: string}} ExternalAction
+ *     compensation?: Compensation, attempt_count: number, detail: string, recorded_at: string,
+ *     revision: number, is_resolved: boolean}} ExternalAction
  */
 
 const TOKEN_KEY = 'escrow-token';
@@ -41,15 +43,19 @@ export function deleteToken() {
 }
 
 /**
- * @param {string} method @param {string} target @param {object} [body]
+ * @param {string} method @param {string} target @param {object} [body] @param {Record<string, string>} [headers]
  * @returns {Promise<any>}
  */
-export async function sendRequest(method, target, body) {
+export async function sendRequest(method, target, body, headers = {}) {
   const timeout = new AbortController();
   setTimeout(() => timeout.abort(), TIMEOUT_MS);
   const response = await fetch(target, {
     method,
-    headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, 'Content-Type': 'application/json'},
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+      'Content-Type': 'application/json',
+      ...headers,
+    },
     body: body && JSON.stringify(body),
     cache: 'no-store',
     signal: timeout.signal,
@@ -66,7 +72,7 @@ export async function sendRequest(method, target, body) {
  * @param {string} _key @param {unknown} value @param {{source?: string}} [context]
  */
 function keepLargeInteger(_key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
+  return Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
 }
 
 /** Reads the ledger, either as it is now or as this hub last saw it. */
@@ -87,7 +93,7 @@ export class LedgerReader {
    * @param {string} path @param {string} after @param {(page: any) => void} consumePage
    */
   async readPages(path, after, consumePage) {
-    for (let next = after; next !== null; ) {
+    for (let next = after; next !== null;) {
       const page = await this.read(path, {after: next, limit: '10000'});
       consumePage(page);
       next = page.next;

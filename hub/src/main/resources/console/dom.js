@@ -70,10 +70,19 @@ export function createProgress(value, max) {
   return Object.assign(document.createElement('progress'), {max: max || 1, value: max ? value : 1});
 }
 
+/**
+ * Returns a count that is highlighted unless it is zero.
+ * @param {number} count
+ */
+export function createWarningCount(count) {
+  return createElement('span', count === 0 ? '' : 'attention', count);
+}
+
 /** @param {Record<string, Content>} figures */
 export function createFigures(figures) {
   return Object.entries(figures).map(([label, value]) =>
-    createElement('div', '', createElement('dt', '', label), createElement('dd', '', value)));
+    createElement('div', '', createElement('dt', '', label), createElement('dd', '', value)),
+  );
 }
 
 /**
@@ -86,13 +95,22 @@ export function createTable(rows, emptyText, columns) {
   }
   /** @param {string} tag @param {(column: Column<Row>) => Content} getContent */
   const createRow = (tag, getContent) =>
-    createElement('tr', '', ...columns.map((column) =>
-      createElement(tag, column.isNumber ? 'number' : '', getContent(column))));
+    createElement(
+      'tr',
+      '',
+      ...columns.map((column) => createElement(tag, column.isNumber ? 'number' : '', getContent(column))),
+    );
   const shownRows = rows.slice(0, MAX_ROW_COUNT).map((row) => createRow('td', (column) => column.getCell(row)));
   const table = createElement(
-    'table', '',
-    createElement('thead', '', createRow('th', (column) => column.title)),
-    createElement('tbody', '', ...shownRows));
+    'table',
+    '',
+    createElement(
+      'thead',
+      '',
+      createRow('th', (column) => column.title),
+    ),
+    createElement('tbody', '', ...shownRows),
+  );
   const omission = `Showing the first ${MAX_ROW_COUNT} of ${formatNumber(rows.length)} rows.`;
   return rows.length > MAX_ROW_COUNT ? createElement('div', '', table, createElement('p', 'note', omission)) : table;
 }

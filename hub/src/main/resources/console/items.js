@@ -2,8 +2,17 @@
 
 import {ApiError} from './api.js';
 import {
-  addSubmitListener, createBadge, createButton, createElement, createFigures, createProgress, createTable,
-  formatNumber, getElement, setContent, sumRows,
+  addSubmitListener,
+  createBadge,
+  createButton,
+  createElement,
+  createFigures,
+  createProgress,
+  createTable,
+  formatNumber,
+  getElement,
+  setContent,
+  sumRows,
 } from './dom.js';
 
 /** @typedef {import('./api.js').Item} Item */
@@ -74,22 +83,31 @@ function renderItem(item, slices) {
     createElement('h3', '', `${item.sku} · ${item.name}${item.blocked ? ' · blocked' : ''}`),
     createProgress(item.sold, total),
     createElement('p', 'note', `${formatNumber(item.sold)} of ${formatNumber(total)} ${unit} sold`),
-    createElement('dl', 'figures', ...createFigures({
-      'On hand': item.on_hand,
-      Pool: item.pool,
-      'Held, live': sumRows(holders, (slice) => (slice.mode === 'partitioned' ? 0 : slice.held)),
-      'Held, partitioned': sumRows(holders, (slice) => (slice.mode === 'partitioned' ? slice.held : 0)),
-      'Sold a second': measureSalesRate(item),
-      'Oversell limit': item.oversell_limit,
-      Compensated: item.compensated,
-      Debt: item.debt,
-    })),
-    createElement('div', 'scroll', createTable(holders, 'No store holds a slice.', [
-      {title: 'Store', getCell: (slice) => String(slice.store)},
-      {title: 'Mode', getCell: (slice) => createBadge(slice.mode)},
-      {title: 'Directives', getCell: (slice) => (slice.has_applied_directives ? 'applied' : 'in flight')},
-      {title: 'Held', getCell: (slice) => slice.held, isNumber: true},
-    ])));
+    createElement(
+      'dl',
+      'figures',
+      ...createFigures({
+        'On hand': item.on_hand,
+        Pool: item.pool,
+        'Held, live': sumRows(holders, (slice) => (slice.mode === 'partitioned' ? 0 : slice.held)),
+        'Held, partitioned': sumRows(holders, (slice) => (slice.mode === 'partitioned' ? slice.held : 0)),
+        'Sold a second': measureSalesRate(item),
+        'Oversell limit': item.oversell_limit,
+        Compensated: item.compensated,
+        Debt: item.debt,
+      }),
+    ),
+    createElement(
+      'div',
+      'scroll',
+      createTable(holders, 'No store holds a slice.', [
+        {title: 'Store', getCell: (slice) => String(slice.store)},
+        {title: 'Mode', getCell: (slice) => createBadge(slice.mode)},
+        {title: 'Directives', getCell: (slice) => (slice.has_applied_directives ? 'applied' : 'in flight')},
+        {title: 'Held', getCell: (slice) => slice.held, isNumber: true},
+      ]),
+    ),
+  );
 }
 
 /** @param {import('./api.js').LedgerReader} reader */

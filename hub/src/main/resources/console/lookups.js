@@ -5,15 +5,21 @@ import {addSubmitListener, createElement, createFigures, createTable, formatTime
 
 /** @typedef {{sku: string, quantity: number, unit_price?: number}} Line */
 
-const OMITTED_FIELDS = ['store', 'till', 'sequence', 'lines', 'recorded_at', 'complete_through'];
+const OMITTED_FIELDS = ['store', 'till', 'sequence', 'lines', 'recorded_at', 'complete_through', 'pruned_through'];
 
 /** @param {() => import('./api.js').LedgerReader} getReader */
 export function initializeLookups(getReader) {
   addSubmitListener('account-form', ({account}) =>
-    showResult('account', getReader(), `/v1/accounts/${account}`, describeAccount));
-  addSubmitListener('operation-form', ({store, till, sequence}) => showResult(
-    'operation', getReader(), `/v1/stores/${store}/operations/${encodeURIComponent(till)}/${sequence}`,
-    describeOperation));
+    showResult('account', getReader(), `/v1/accounts/${account}`, describeAccount),
+  );
+  addSubmitListener('operation-form', ({store, till, sequence}) =>
+    showResult(
+      'operation',
+      getReader(),
+      `/v1/stores/${store}/operations/${encodeURIComponent(till)}/${sequence}`,
+      describeOperation,
+    ),
+  );
 }
 
 /**
@@ -39,14 +45,21 @@ function describeAccount(account) {
 function describeOperation(operation) {
   const fields = Object.entries(operation)
     .filter(([name]) => !OMITTED_FIELDS.includes(name))
-    .map(([name, value]) => [name.replaceAll('_', ' '), typeof value === 'object' ? JSON.stringify(value) : `${value}`]);
+    .map(([name, value]) => [
+      name.replaceAll('_', ' '),
+      typeof value === 'object' ? JSON.stringify(value) : `${value}`,
+    ]);
   const figures = {...Object.fromEntries(fields), 'time (UTC)': formatTime(operation.recorded_at)};
   return [
     createElement('dl', 'figures', ...createFigures(figures)),
-    createElement('div', 'scroll', createTable(operation.lines ?? [], 'No lines.', [
-      {title: 'SKU', getCell: (line) => line.sku},
-      {title: 'Quantity', getCell: (line) => line.quantity, isNumber: true},
-      {title: 'Unit price', getCell: (line) => line.unit_price ?? '', isNumber: true},
-    ])),
+    createElement(
+      'div',
+      'scroll',
+      createTable(operation.lines ?? [], 'No lines.', [
+        {title: 'SKU', getCell: (line) => line.sku},
+        {title: 'Quantity', getCell: (line) => line.quantity, isNumber: true},
+        {title: 'Unit price', getCell: (line) => line.unit_price ?? '', isNumber: true},
+      ]),
+    ),
   ];
 }

@@ -1,7 +1,7 @@
 // Signs the operator in, and refreshes every panel, one refresh at a time.
 
 import {ApiError, LedgerReader, deleteToken, describeError, hasToken, saveToken, sendRequest} from './api.js';
-import {addSubmitListener, createFigures, getElement, setContent} from './dom.js';
+import {addSubmitListener, createFigures, createWarningCount, formatTime, getElement, setContent} from './dom.js';
 import {initializeItems, refreshStockAtRisk, refreshWatchedItem} from './items.js';
 import {initializeLookups} from './lookups.js';
 import {initializeRecords, refreshActions, refreshCompensations} from './records.js';
@@ -54,16 +54,19 @@ async function refreshPanels() {
   ]);
   // No panel may still be reading when a failure lets the next refresh begin.
   await Promise.allSettled(refreshes);
-  const [storeTotals, actionTotals] = await Promise.all(refreshes);
-  setContent('totals', ...createFigures({
-    ...storeTotals,
-    'Keys at risk': summary.overcommitted_key_count,
-    Compensations: summary.compensation_count,
-    'Pending actions': summary.pending_action_count,
-    ...actionTotals,
-  }));
+  const [storeTotals] = await Promise.all(refreshes);
+  setContent(
+    'totals',
+    ...createFigures({
+      ...storeTotals,
+      'Balances at risk': createWarningCount(summary.overcommitted_key_count),
+      Compensations: summary.compensation_count,
+      'Pending actions': summary.pending_action_count,
+      'Actions to review': createWarningCount(summary.in_doubt_action_count + summary.failed_action_count),
+    }),
+  );
   getElement('node-status').textContent =
-    `${status.node} · ${status.shard_count} shards · updated ${new Date().toLocaleTimeString()}`;
+    `${status.node} · ${status.shard_count} shards · updated ${formatTime(new Date().toISOString())} UTC`;
   showBanner(reader.isStale ? STALE_WARNING : '');
 }
 

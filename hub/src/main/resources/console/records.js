@@ -1,9 +1,7 @@
 // Compensations, and the external actions that are not done.
 
 import {describeError, sendRequest} from './api.js';
-import {
-  createBadge, createButton, createElement, createTable, formatNumber, formatTime, setContent,
-} from './dom.js';
+import {createBadge, createButton, createElement, createTable, formatNumber, formatTime, setContent} from './dom.js';
 
 /** @typedef {import('./api.js').Compensation} Compensation */
 /** @typedef {import('./api.js').ExternalAction} ExternalAction */
@@ -31,13 +29,16 @@ export async function refreshCompensations(reader) {
     compensations = [...page.compensations.reverse(), ...compensations].slice(0, MAX_COMPENSATION_COUNT);
     compensationCursor = page.cursor;
   });
-  setContent('compensation-table', createTable(compensations, 'No overrun has occurred.', [
-    {title: 'Time (UTC)', getCell: (compensation) => formatTime(compensation.recorded_at)},
-    {title: 'Item or account', getCell: describeSubject},
-    {title: 'Store', getCell: (compensation) => String(compensation.store)},
-    {title: 'Action', getCell: (compensation) => compensation.action.replace('_', ' ')},
-    {title: 'Quantity', getCell: (compensation) => compensation.quantity, isNumber: true},
-  ]));
+  setContent(
+    'compensation-table',
+    createTable(compensations, 'No overrun has occurred.', [
+      {title: 'Time (UTC)', getCell: (compensation) => formatTime(compensation.recorded_at)},
+      {title: 'Item or account', getCell: describeSubject},
+      {title: 'Store', getCell: (compensation) => String(compensation.store)},
+      {title: 'Action', getCell: (compensation) => compensation.action.replace('_', ' ')},
+      {title: 'Quantity', getCell: (compensation) => compensation.quantity, isNumber: true},
+    ]),
+  );
 }
 
 /** @param {Compensation} compensation */
@@ -48,34 +49,33 @@ function describeSubject(compensation) {
   return compensation.sku ?? `account ${compensation.account}`;
 }
 
-/**
- * Returns the totals for the top of the page.
- * @param {import('./api.js').LedgerReader} reader
- */
+/** @param {import('./api.js').LedgerReader} reader */
 export async function refreshActions(reader) {
-  /** @type {{external_actions: ExternalAction[], next: ?string}[]} */
+  /** @type {{external_actions: ExternalAction[]}[]} */
   const pages = await Promise.all(
-    ['in_doubt', 'failed', 'pending'].map((state) => reader.read('/v1/external-actions', {state})));
-  const actions = pages.flatMap((page) => page.external_actions);
-  setContent('action-table', createTable(actions, 'Every external action is done.', [
-    {title: 'Id', getCell: (action) => String(action.id)},
-    {title: 'State', getCell: (action) => createBadge(action.state)},
-    {title: 'Time (UTC)', getCell: (action) => formatTime(action.recorded_at)},
-    {title: 'Store', getCell: (action) => String(action.store)},
-    {title: 'Action', getCell: describeAction},
-    {title: 'Attempts', getCell: (action) => action.attempt_count, isNumber: true},
-    {title: 'Last result', getCell: (action) => action.detail},
-    {title: 'Operator', getCell: createActionButtons},
-  ]));
-  const [inDoubt] = pages;
-  return {'Actions in doubt': `${formatNumber(inDoubt.external_actions.length)}${inDoubt.next === null ? '' : '+'}`};
+    ['in_doubt', 'failed', 'pending'].map((state) => reader.read('/v1/external-actions', {state})),
+  );
+  const actions = pages.flatMap((page) => page.external_actions).filter((action) => !action.is_resolved);
+  setContent(
+    'action-table',
+    createTable(actions, 'Every external action is done or resolved.', [
+      {title: 'Id', getCell: (action) => String(action.id)},
+      {title: 'State', getCell: (action) => createBadge(action.state)},
+      {title: 'Time (UTC)', getCell: (action) => formatTime(action.recorded_at)},
+      {title: 'Store', getCell: (action) => String(action.store)},
+      {title: 'Action', getCell: describeAction},
+      {title: 'Attempts', getCell: (action) => action.attempt_count, isNumber: true},
+      {title: 'Last result', getCell: (action) => action.detail},
+      {title: 'Operator', getCell: createActionButtons},
+    ]),
+  );
 }
 
 /** @param {ExternalAction} action */
 function describeAction(action) {
   return action.compensation
     ? `Notice of the compensation for ${describeSubject(action.compensation)}`
-    : `Charge of ${formatNumber(action.amount ?? 0)} to ${action.supplier}`;
+    : `Charge of ${formatNumber(action.amount ?? 0)} minor units to ${action.supplier}`;
 }
 
 /** @param {ExternalAction} action */
@@ -83,14 +83,13 @@ function createActionButtons(action) {
   if (action.state === 'pending') {
     return '';
   }
-  const buttons = [
+  return createElement(
+    'div',
+    '',
     createButton('Retry', () => retryAction(action)),
     createButton('Mark done', () => resolveAction(action, 'done')),
-  ];
-  if (action.state === 'in_doubt') {
-    buttons.push(createButton('Mark failed', () => resolveAction(action, 'failed')));
-  }
-  return createElement('div', '', ...buttons);
+    createButton('Abandon', () => resolveAction(action, 'failed')),
+  );
 }
 
 /** @param {ExternalAction} action */
@@ -103,7 +102,8 @@ function retryAction(action) {
 
 /** @param {ExternalAction} action @param {string} state */
 function resolveAction(action, state) {
-  const note = prompt(`Mark action ${action.id} as ${state}. Optional note:`);
+  const claim = state === 'done' ? 'The receiver has run' : 'The receiver has not run, and will not be sent,';
+  const note = prompt(`${claim} action ${action.id}. Optional note:`);
   if (note !== null) {
     changeAction(action, 'resolve', {state, note: note || undefined});
   }
@@ -112,7 +112,9 @@ function resolveAction(action, state) {
 /** @param {ExternalAction} action @param {string} verb @param {object} body */
 async function changeAction(action, verb, body) {
   try {
-    const changed = await sendRequest('POST', `/v1/external-actions/${action.id}/${verb}`, body);
+    const changed = await sendRequest('POST', `/v1/external-actions/${action.id}/${verb}`, body, {
+      'If-Match': `"${action.revision}"`,
+    });
     setContent('action-result', createElement('span', '', `Action ${action.id} is now ${changed.state}.`));
   } catch (error) {
     setContent('action-result', createElement('span', 'error', `Action ${action.id}: ${describeError(error)}`));

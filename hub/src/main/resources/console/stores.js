@@ -2,14 +2,24 @@
 
 import {sendRequest} from './api.js';
 import {
-  createBadge, createElement, createProgress, createTable, formatCompact, formatDuration, getElement, getInput,
-  setContent, sumRows,
+  createBadge,
+  createElement,
+  createProgress,
+  createTable,
+  createWarningCount,
+  formatCompact,
+  formatDuration,
+  getElement,
+  getInput,
+  setContent,
+  sumRows,
 } from './dom.js';
 
 /** @typedef {import('./api.js').Store & {link?: import('./api.js').Link}} StoreRow */
 
 const MODE_ORDER = ['recovery', 'partitioned', 'connected', 'retired'];
 const MAX_LARGE_CELL_COUNT = 150;
+const MAX_RANGE_COUNT = 12;
 const CONTACT_TIMEOUT_MS = 3000;
 
 /** A connected store with a larger backlog is still uploading the history of a cut. */
@@ -55,11 +65,12 @@ export async function refreshStores(reader) {
   }));
   updatePeakBacklogs();
   renderGrid();
+  renderRanges();
   renderTable();
   return {
     Connected: countStores('connected'),
     'In recovery': countStores('recovery'),
-    Partitioned: countStores('partitioned'),
+    Partitioned: createWarningCount(countStores('partitioned')),
     'Events to merge': formatCompact(sumRows(stores, getMergeBacklog)),
     'Events to archive': formatCompact(sumRows(stores, getArchiveBacklog)),
   };
@@ -109,12 +120,50 @@ function updatePeakBacklogs() {
 
 function renderGrid() {
   getElement('store-grid').classList.toggle('few', stores.length <= MAX_LARGE_CELL_COUNT);
-  setContent('store-grid', ...stores.map((store) => {
-    const cell = createElement('div', store.mode);
-    cell.dataset.store = String(store.store);
-    cell.title = `Store ${store.store}: ${store.mode}`;
-    return cell;
-  }));
+  setContent(
+    'store-grid',
+    ...stores.map((store) => {
+      const cell = createElement('div', store.mode);
+      cell.dataset.store = String(store.store);
+      cell.title = `Store ${store.store}: ${store.mode}`;
+      return cell;
+    }),
+  );
+}
+
+/** Names the stores of each mode, because a square's number cannot be read from the grid. */
+function renderRanges() {
+  setContent(
+    'store-ranges',
+    ...['partitioned', 'recovery', 'connected'].flatMap((mode) => {
+      const matching = stores.filter((store) => store.mode === mode);
+      const silenceMs = Math.max(0, ...matching.map(getSilenceMs));
+      const silence = mode === 'partitioned' && silenceMs > 0 ? `, silent for up to ${formatDuration(silenceMs)}` : '';
+      const ranges = formatRanges(matching.map((store) => store.store));
+      return matching.length === 0 ? [] : [createElement('p', '', createBadge(mode), ` ${ranges}${silence}`)];
+    }),
+  );
+}
+
+/** @param {number[]} numbers in ascending order */
+function formatRanges(numbers) {
+  const firsts = numbers.filter((number, index) => numbers[index - 1] !== number - 1);
+  const lasts = numbers.filter((number, index) => numbers[index + 1] !== number + 1);
+  const ranges = firsts.map((first, index) => (first === lasts[index] ? `${first}` : `${first}–${lasts[index]}`));
+  return ranges.slice(0, MAX_RANGE_COUNT).join(', ') + (ranges.length > MAX_RANGE_COUNT ? ', …' : '');
+}
+
+/** @param {StoreRow} store */
+function getSilenceMs(store) {
+  return store.link?.silence_ms ?? 0;
+}
+
+/**
+ * The hubs cannot know what a partitioned store has sold, so a 0 would mislead.
+ * @param {StoreRow} store @param {number} eventCount
+ */
+function describeBacklog(store, eventCount) {
+  return store.mode === 'partitioned' && eventCount === 0 ? 'unknown' : eventCount;
 }
 
 /** @param {StoreRow} store */
@@ -130,15 +179,22 @@ function renderTable() {
   const number = getInput('store-number').value;
   const rows = stores
     .filter((store) => (mode === '' || store.mode === mode) && (number === '' || store.store === Number(number)))
-    .sort((first, second) => MODE_ORDER.indexOf(first.mode) - MODE_ORDER.indexOf(second.mode)
-      || getArchiveBacklog(second) - getArchiveBacklog(first));
-  setContent('store-table', createTable(rows, 'No store matches.', [
-    {title: 'Store', getCell: (store) => String(store.store)},
-    {title: 'Mode', getCell: (store) => createBadge(store.mode)},
-    {title: 'Last contact', getCell: formatContact},
-    {title: 'To merge', getCell: getMergeBacklog, isNumber: true},
-    {title: 'To archive', getCell: getArchiveBacklog, isNumber: true},
-    {title: 'Claims', getCell: (store) => store.open_claim_count, isNumber: true},
-    {title: 'Recovery', getCell: createRecoveryProgress},
-  ]));
+    .sort(
+      (first, second) =>
+        MODE_ORDER.indexOf(first.mode) - MODE_ORDER.indexOf(second.mode) ||
+        (first.mode === 'partitioned' ? getSilenceMs(second) - getSilenceMs(first) : 0) ||
+        getArchiveBacklog(second) - getArchiveBacklog(first),
+    );
+  setContent(
+    'store-table',
+    createTable(rows, 'No store matches.', [
+      {title: 'Store', getCell: (store) => String(store.store)},
+      {title: 'Mode', getCell: (store) => createBadge(store.mode)},
+      {title: 'Last contact', getCell: formatContact},
+      {title: 'To merge', getCell: (store) => describeBacklog(store, getMergeBacklog(store)), isNumber: true},
+      {title: 'To archive', getCell: (store) => describeBacklog(store, getArchiveBacklog(store)), isNumber: true},
+      {title: 'Unsettled', getCell: (store) => store.open_claim_count, isNumber: true},
+      {title: 'Recovery', getCell: createRecoveryProgress},
+    ]),
+  );
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.cluster.api.ApiResponse;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
@@ -119,7 +120,7 @@ class ExactlyOnceTest {
 
     private static void assertItem(HubClient hub, String sku, long stock, long soldCount) {
         assertThat(hub.getItem(sku))
-                .extracting(HubClient.Item::sold, HubClient.Item::onHand, HubClient.Item::debt)
+                .extracting(ItemDocument::sold, ItemDocument::onHand, ItemDocument::debt)
                 .containsExactly(soldCount, stock - soldCount, 0L);
     }
 

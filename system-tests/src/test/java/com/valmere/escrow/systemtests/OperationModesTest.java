@@ -4,8 +4,8 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.api.ApiResponse;
-import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
@@ -73,7 +73,7 @@ class OperationModesTest {
         chain.reconnectStore(STORE);
 
         // Each round sells 5 + 3 + 2, voids the 3, restocks 1, receives 7 and writes off 4; two rounds find 6.
-        HubClient.Item item = chain.getHubs().getItem(sku);
+        ItemDocument item = chain.getHubs().getItem(sku);
         assertThat(item.sold()).isEqualTo(3 * 7);
         assertThat(item.onHand()).isEqualTo(STOCK + 3 * (-7 + 1 + 7 - 4) + 2 * 6);
         // Each round earns 20 + 10, redeems 5, and reverses 4. The voided sale's points cancel out.

@@ -8,6 +8,7 @@ import com.valmere.escrow.cluster.api.ApiResponse;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.HubClient.Compensation;
 import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
@@ -203,7 +204,7 @@ class RebalancingTest {
 
     private void assertBalance(String sku, long onHand, long debt, long sold) {
         waitUntilAsserted(() -> assertThat(hubs.getItem(sku))
-                .extracting(HubClient.Item::onHand, HubClient.Item::debt, HubClient.Item::sold)
+                .extracting(ItemDocument::onHand, ItemDocument::debt, ItemDocument::sold)
                 .containsExactly(onHand, debt, sold));
     }
 

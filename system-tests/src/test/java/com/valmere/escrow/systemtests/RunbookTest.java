@@ -7,6 +7,7 @@ import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.cluster.supplier.StandInSupplier;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;
@@ -173,7 +174,7 @@ class RunbookTest {
                 .requireSuccess();
         waitUntilMerged(1);
         waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
-        HubClient.Item expected = getHubs().getItem(SCARCE_SKU);
+        ItemDocument expected = getHubs().getItem(SCARCE_SKU);
 
         for (String host : HUB_HOSTS) {
             hosts.destroyHost(host);
@@ -188,10 +189,10 @@ class RunbookTest {
         hosts.runAsOperator(restoreSteps.get(1));
 
         assertThat(getHubs().getItem("coffee"))
-                .extracting(HubClient.Item::unit, HubClient.Item::sold, HubClient.Item::onHand)
+                .extracting(ItemDocument::unit, ItemDocument::sold, ItemDocument::onHand)
                 .containsExactly("gram", 250L, 8_750L);
         assertThat(getHubs().getItem(SCARCE_SKU))
-                .extracting(HubClient.Item::sold, HubClient.Item::onHand)
+                .extracting(ItemDocument::sold, ItemDocument::onHand)
                 .containsExactly(expected.sold(), expected.onHand());
         assertThat(getHubs().getAccount(ACCOUNT).balance()).isEqualTo(380);
         waitUntilAsserted(() -> assertThat(getHubs().streamList("/v1/external-actions", "external_actions"))
@@ -249,7 +250,7 @@ class RunbookTest {
     @Test
     @Order(7)
     void aLostStoreIsRetired() throws IOException {
-        HubClient.Item before = getHubs().getItem(SKU);
+        ItemDocument before = getHubs().getItem(SKU);
         assertThat(before.held()).isPositive();
         for (String host : STORE_1_HOSTS) {
             hosts.destroyHost(host);
@@ -257,7 +258,7 @@ class RunbookTest {
         String command = readRunbook("Close a store").getLast();
         hosts.runAsOperator(command.replace("--lost", "--force"));
         assertThat(getHubs().getItem(SKU))
-                .extracting(HubClient.Item::held, HubClient.Item::pool)
+                .extracting(ItemDocument::held, ItemDocument::pool)
                 .containsExactly(0L, before.onHand());
         assertThat(hosts.runAsOperator(command)).contains("The hubs have the history of store 1");
     }

@@ -11,6 +11,7 @@ import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.local.LocalNetwork;
 import com.valmere.escrow.cluster.local.TemporaryCluster;
 import com.valmere.escrow.cluster.supplier.StandInSupplier;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.hub.archive.audit.HubAudit;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.Timeouts;
@@ -193,7 +194,7 @@ public final class Demo {
     }
 
     private void printLedger() {
-        HubClient.Item item = hubs.getItem(SKU);
+        ItemDocument item = hubs.getItem(SKU);
         narrator.printResult(
                 "The ledger: " + item.sold() + " sold, " + item.onHand() + " on hand, " + item.debt() + " owed.");
     }

@@ -2,6 +2,7 @@ package com.valmere.escrow.cluster.api;
 
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
 import java.util.List;
@@ -16,19 +17,6 @@ public record HubClient(ApiClient api) {
     private static final int PAGE_SIZE = 1_000;
     private static final Duration PROPAGATION_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration SESSION_EXPIRY_TIMEOUT = Duration.ofSeconds(20);
-
-    public record Item(
-            String sku,
-            String name,
-            String unit,
-            long onHand,
-            long debt,
-            long sold,
-            long held,
-            long pool,
-            long compensated,
-            long oversellLimit,
-            boolean blocked) {}
 
     public record RebuiltStore(int store, long archivedPosition, long mergedPosition, long restartPosition) {}
 
@@ -46,8 +34,8 @@ public record HubClient(ApiClient api) {
             long quantity,
             String action) {}
 
-    public Item getItem(String sku) {
-        return Json.MAPPER.treeToValue(api.getJson(getItemPath(sku)), Item.class);
+    public ItemDocument getItem(String sku) {
+        return Json.MAPPER.treeToValue(api.getJson(getItemPath(sku)), ItemDocument.class);
     }
 
     public Account getAccount(String account) {

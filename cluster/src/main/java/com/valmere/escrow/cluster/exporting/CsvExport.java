@@ -19,11 +19,10 @@ public final class CsvExport {
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** Text that a spreadsheet would take for a formula, also after leading white space or full-width. */
-    private static final Pattern FORMULA =
-            Pattern.compile("(?U)\\s*[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20'].*", Pattern.DOTALL);
+    private static final Pattern FORMULA = Pattern.compile("(?U)\\s*[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20']");
 
     /** Text that a spreadsheet would take for a number or a date, losing leading zeros and digits beyond the 15th. */
-    private static final Pattern NUMBER = Pattern.compile("\\s*[\\d.][\\d.,:/\\-\\s]*([eE][+-]?\\d+)?");
+    private static final Pattern NUMBER = Pattern.compile("\\s*[\\d.][\\d.,:/\\-\\s]*+([eE][+-]?\\d+)?");
 
     /** A formula after a separator of another locale, at which a spreadsheet may start a new cell. */
     private static final Pattern EMBEDDED_FORMULA = Pattern.compile("(?<=[;\\t])(?=[\\s\"]*[=+\\-@])");
@@ -79,8 +78,10 @@ public final class CsvExport {
     /** An apostrophe makes a spreadsheet keep the cell as text. */
     static String protectText(String text) {
         boolean needsPrefix =
-                FORMULA.matcher(text).matches() || NUMBER.matcher(text).matches();
-        return (needsPrefix ? "'" : "") + EMBEDDED_FORMULA.matcher(text).replaceAll("'");
+                FORMULA.matcher(text).lookingAt() || NUMBER.matcher(text).matches();
+        boolean hasSeparator = text.indexOf(';') >= 0 || text.indexOf('\t') >= 0;
+        return (needsPrefix ? "'" : "")
+                + (hasSeparator ? EMBEDDED_FORMULA.matcher(text).replaceAll("'") : text);
     }
 
     private static Stream<JsonNode> streamBalances(HubClient hubs, String kind) {

@@ -31,38 +31,6 @@ final class ItemEndpoints {
     private static final long DEFAULT_OVERSELL_LIMIT = -1;
     private static final long ADJUSTMENT_POLL_INTERVAL_MS = 50;
 
-    record Item(
-            String sku,
-            String name,
-            String unit,
-            long onHand,
-            long debt,
-            long sold,
-            long held,
-            long pool,
-            long compensated,
-            long oversellLimit,
-            boolean blocked,
-            long imported,
-            long adjusted) {
-        static Item of(ItemView view) {
-            return new Item(
-                    view.getSku(),
-                    view.getName(),
-                    ApiValues.formatEnum(view.getUnit(), "UNIT_"),
-                    Math.max(0, view.getBalance()),
-                    Math.max(0, -view.getBalance()),
-                    view.getSold(),
-                    view.getHeld(),
-                    view.getBalance() - view.getHeld(),
-                    view.getCompensated(),
-                    view.getOversellLimit(),
-                    view.getBlocked(),
-                    view.getImported(),
-                    view.getAdjusted());
-        }
-    }
-
     record Slice(int store, long held, String mode, boolean hasAppliedDirectives) {
         static Slice of(SliceView view) {
             return new Slice(
@@ -109,14 +77,15 @@ final class ItemEndpoints {
 
     private CompletableFuture<HttpResponse> listItems(HttpRequest request, Pages.QueryKind queryKind) {
         return pages.readKeys(request, queryKind, QueryResult::getItemsList)
-                .thenApply(page -> page.toResponse("items", Item::of));
+                .thenApply(page -> page.toResponse("items", ItemDocument::of));
     }
 
     private CompletableFuture<HttpResponse> readItem(HttpRequest request, int status) {
         String sku = QueryParameters.getSku(request);
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItem(sku), request)
                 .thenApply(result -> getOnlyItem(result, sku))
-                .thenApply(item -> EntityTags.addTag(HttpResponse.ofJson(status, Item.of(item)), item.getVersion()));
+                .thenApply(item ->
+                        EntityTags.addTag(HttpResponse.ofJson(status, ItemDocument.of(item)), item.getVersion()));
     }
 
     /** Without {@code limit}, lists every store, so that one read gives slices that add up to the item's {@code held}. */

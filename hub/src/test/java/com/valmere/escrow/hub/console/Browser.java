@@ -30,7 +30,7 @@ final class Browser implements AutoCloseable {
                 .addArguments(
                         "--headless",
                         "--hide-scrollbars",
-                        "--window-size=1440,1530",
+                        "--window-size=1440,1640",
                         "--disable-gpu",
                         "--disable-quic",
                         "--no-first-run")

@@ -7,8 +7,22 @@ import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.wire.ArchiveRequest;
+import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
@@ -65,6 +79,7 @@ class ConsoleTest {
         hubs.send("POST", "/v1/imports/accounts", "{'rows':[{'account':'42','points':1250}]}");
         launchItem(FLASH_SKU, "Espresso machine", 36_000);
         launchItem("5012345678900", "Storm lantern", 3_600);
+        uploadSale(stores.get(11));
         addCharge(stores.get(11), "bakery-north");
         addCharge(stores.get(46), "dairy-coast");
         SimulatedNetwork.Cut cut = isolateStores(simulator, IS_CUT_OFF);
@@ -98,6 +113,30 @@ class ConsoleTest {
     private void launchItem(String sku, String name, long quantity) {
         hubs.send("PUT", "/v1/items/" + sku, "{'name':'" + name + "'}");
         hubs.adjustItem(sku, sku, "{'quantity':" + quantity + ",'reason':'launch','allocation':'even'}");
+    }
+
+    /** Serves a history of one sale to the store's gateway. */
+    private static void uploadSale(ScriptedStore store) {
+        long itemKey = Keys.ofItem(0, Skus.getShard(FLASH_SKU, SimulatedHubs.SHARD_COUNT), SimulatedHubs.SHARD_COUNT);
+        Operation.Sale sale =
+                new Operation.Sale(List.of(new Line(itemKey, 2, 24_900)), Keys.ofAccount("42"), 498, 0, null);
+        BlockEncoder encoder = new BlockEncoder(store.id.group(), 0);
+        encoder.add(new RecordedOperation(
+                1,
+                Simulator.START_WALL_TIME_MS,
+                Mode.CONNECTED,
+                new TillRequest(new Identity("front/3", 1041), sale, null, null),
+                null));
+        Block block = encoder.finish(1);
+        Rpc<ArchiveRequest, ArchiveResponse> rpc =
+                new Rpc<>(store.getContext(), Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
+        rpc.serve((_, request) -> CompletableFuture.completedFuture(ArchiveResponse.newBuilder()
+                .setChunk(block.createChunk(request.getFetch(), 0))
+                .build()));
+        rpc.call(
+                store.getGateway(),
+                ArchiveRequest.newBuilder().setAnnounceStore(1).build(),
+                10_000);
     }
 
     private static void addCharge(ScriptedStore store, String supplier) {
@@ -141,6 +180,9 @@ class ConsoleTest {
 
         browser.waitForText("#item", "Espresso machine");
         browser.waitForText("#account", "1,250");
+        browser.submitForm("operation-form", "12", "front/3", "1041");
+        browser.waitForText("#operation", FLASH_SKU + " 2 24,900");
+        browser.waitForText("#store-ranges", "910, silent for up to");
         assertThat(browser.countElements("#store-grid > div")).isEqualTo(STORE_COUNT);
         assertThat(browser.countElements("#store-grid > .partitioned")).isGreaterThanOrEqualTo(210);
         Files.write(Path.of("target", "console.png"), browser.driver.getScreenshotAs(OutputType.BYTES));
@@ -148,7 +190,15 @@ class ConsoleTest {
 
         browser.click(By.cssSelector("#store-grid > [data-store='800']"));
         browser.waitForText("#store-table", "800 partitioned");
+        browser.waitForText("#store-table", "unknown unknown");
         assertThat(browser.countElements("#store-table tbody tr")).isEqualTo(1);
+    }
+
+    @Test
+    void saysWhyAnOperationMayBeMissing() {
+        browser.submitForm("operation-form", "12", "front/3", "1042");
+
+        browser.waitForText("#operation", "no accepted operation with this till and sequence through position 1");
     }
 
     @Test
@@ -199,6 +249,6 @@ class ConsoleTest {
                 () -> hubs.simulator.getNetwork().isolate(id -> id.role() == NodeId.Role.HUB && id.replica() == 1));
 
         browser.waitForText("#banner", "cannot confirm that it is up to date");
-        browser.waitForText("#store-table", "unknown");
+        browser.waitForText("#store-table tbody td:nth-child(3)", "unknown");
     }
 }

@@ -133,7 +133,9 @@ public final class HistoryReader {
     private CompletableFuture<RenderedResponse> renderResult(OperationQuery query, Result result) {
         List<RecordedOperation> operations = result.page().operations();
         if (query.hasTill() && operations.isEmpty()) {
-            String detail = "store " + query.getStore() + " has no accepted operation with this till and sequence";
+            String detail = "store " + query.getStore()
+                    + " has no accepted operation with this till and sequence through position "
+                    + result.completeThrough() + "; a partitioned store's later operations arrive when it reconnects";
             return renderProblem(new Problem(404, "not_found", detail), result);
         }
         LongArrayList itemKeys = new LongArrayList();

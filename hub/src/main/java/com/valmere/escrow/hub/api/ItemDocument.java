@@ -1,0 +1,37 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.wire.ItemView;
+
+/** An item's ledger entry, as the API writes it and its clients read it. */
+public record ItemDocument(
+        String sku,
+        String name,
+        String unit,
+        long onHand,
+        long debt,
+        long sold,
+        long held,
+        long pool,
+        long compensated,
+        long oversellLimit,
+        boolean blocked,
+        long imported,
+        long adjusted) {
+    static ItemDocument of(ItemView view) {
+        return new ItemDocument(
+                view.getSku(),
+                view.getName(),
+                ApiValues.formatEnum(view.getUnit(), "UNIT_"),
+                Math.max(0, view.getBalance()),
+                Math.max(0, -view.getBalance()),
+                view.getSold(),
+                view.getHeld(),
+                view.getBalance() - view.getHeld(),
+                view.getCompensated(),
+                view.getOversellLimit(),
+                view.getBlocked(),
+                view.getImported(),
+                view.getAdjusted());
+    }
+}
