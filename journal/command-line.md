@@ -24,6 +24,26 @@ The AOT cache was expected to remove most of the time. It cannot hold picocli, w
 version, and picocli's reading of annotations is the largest part. The command now builds only the subcommand that was
 named; that gain was within the noise of these runs.
 
+A dynamic class data archive, which does hold picocli, was measured later: 5 runs each on 10 shared cores.
+
+| Command | Wall, s | With the archive | CPU, s | With the archive |
+|---|---|---|---|---|
+| `cluster status` | 2.0 | 1.1 | 3.3 | 2.3 |
+| `import` of 4 rows | 2.3 | 1.9 | 2.5 | 2.1 |
+| `--help` | 0.7 | 0.9 | 1.4 | 1.4 |
+
+It helps only the command that it was recorded from, and needs a writable cache with a lock, so it was not kept. The
+serial collector without the counters file gained nothing.
+
+## Large chains
+
+`cluster status` of 1,800 stores, with 900 nodes that accept a connection and never answer, took 47 s: 64 probes at a
+time, each waiting 3 s. With 256 it takes 15 s. More were not tried, because TLS handshakes on a small machine would then
+use up the probes' timeout.
+
+`host export` took one host, so distributing a credential change to 5,403 hosts was 5,403 JVM starts, and each copy of
+`deployment.json` had 1.4 MB. One command now writes all hosts in 8 s and 170 MB, each with only the hubs and its own stores.
+
 ## Imports
 
 An invalid row must change nothing. The hub could stage an import and commit it, but that needs a transaction across
@@ -45,3 +65,6 @@ within its goal of two minutes, so that was not tried.
 from elsewhere. The CSV export writes a barcode as `'4006381333931`, which would have been imported as another sku. And
 refusing `1.250` as ambiguous is right for stock, but refused every demand file written with three decimals; in a
 comma-separated file, demand now reads the period as a decimal mark.
+
+A second run found one ordinary form that was refused: exponents, which pandas writes for a small demand rate. An exponent
+is now read if it states every digit down to the units, so `2.5E-01` and `1.234E+03` are read and `1.2E+06` is not.

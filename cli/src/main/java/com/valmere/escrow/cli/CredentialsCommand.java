@@ -81,7 +81,7 @@ final class CredentialsCommand {
             getErrorOutput()
                     .printf(
                             "Wrote the credentials of %d nodes, which reload them within a few seconds.%n"
-                                    + "Where nodes run from a copy of this directory, repeat 'escrow host export' for: %s%n",
+                                    + "Where nodes run from a copy, repeat 'escrow host export' and copy the files to: %s%n",
                             nodes.size(),
                             hosts.size() > MAX_LISTED_HOST_COUNT
                                     ? "their " + hosts.size() + " hosts"

@@ -7,6 +7,8 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.wrapped.ProgressBarWrappedWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,7 +50,8 @@ final class ExportCommand extends BaseCommand {
         Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
         try {
             long rowCount;
-            try (Writer output = Files.newBufferedWriter(partialFile)) {
+            try (ProgressBar bar = ProgressBars.create("Exporting", ProgressBars.UNKNOWN_TOTAL, " MB", 1_000_000);
+                    Writer output = new ProgressBarWrappedWriter(Files.newBufferedWriter(partialFile), bar)) {
                 rowCount = CsvExport.exportBalances(hubs, subject, output, !isRaw);
             }
             Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);

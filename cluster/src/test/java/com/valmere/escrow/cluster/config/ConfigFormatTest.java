@@ -2,6 +2,12 @@ package com.valmere.escrow.cluster.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.cluster.local.LocalNetwork;
+import com.valmere.escrow.cluster.proxy.Cut;
+import com.valmere.escrow.cluster.proxy.LinkConditions;
+import com.valmere.escrow.cluster.proxy.LinkEnd;
+import com.valmere.escrow.cluster.proxy.LinkShape;
+import com.valmere.escrow.cluster.proxy.ProxyConfig;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
@@ -13,7 +19,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +61,70 @@ class ConfigFormatTest {
     }
 
     @Test
+    void readsADeployment() throws IOException {
+        String nodes = IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
+                .mapToObj(hub -> """
+                        {"id": "hub-%d-1", "region": 3, "advertised_host": "hub.example",
+                         "peer_listen_address": "0.0.0.0:7101", "http_listen_address": "0.0.0.0:7100",
+                         "data_directory": "data", "dial_overrides": {"hub-1-1": "127.0.0.1:9000"}}
+                        """.formatted(hub))
+                .collect(Collectors.joining(","));
+
+        Deployment deployment = readJson(Deployment.class, """
+                {"version": 1, "nodes": [%s],
+                 "settings": {
+                   "shard_count": 1, "initial_store_count": 3, "supplier": null, "webhook": null,
+                   "timeouts": {"report_interval_ms": 1, "lease_ms": 2, "session_timeout_ms": 3,
+                                "reclaim_delay_ms": 4, "borrow_timeout_ms": 5}}}
+                """.formatted(nodes));
+
+        assertThat(deployment.nodes().getLast())
+                .isEqualTo(new NodePlacement(
+                        NodeId.ofHub(3, 1),
+                        3,
+                        "hub.example",
+                        new Address("0.0.0.0", 7101),
+                        new Address("0.0.0.0", 7100),
+                        "data",
+                        Map.of(NodeId.ofHub(1, 1), Address.ofLoopback(9000))));
+    }
+
+    @Test
+    void readsSecrets() throws IOException {
+        Secrets secrets = readJson(Secrets.class, """
+                {"version": 1, "authorities": [{"private_key": "AQ==", "certificate": "Ag=="}], "issuer_index": 0,
+                 "tokens": {"till-7": ["new", "old"]}, "generations": {"store-7-2": 4}}
+                """);
+
+        assertThat(secrets.authorities().getFirst().privateKey()).containsExactly(1);
+        assertThat(secrets.getValidTokens(TokenName.ofTill(7))).containsExactly("new", "old");
+        assertThat(secrets.generations()).isEqualTo(Map.of(NodeId.ofStore(7, 2), 4));
+    }
+
+    @Test
+    void readsTheFilesOfALocalCluster() throws IOException {
+        assertThat(readJson(LocalNetwork.class, """
+                {"version": 1, "base_port": 7100, "wan_rtt_ms": 20.0, "hub_rtt_ms": 25.0, "has_store_proxies": true}
+                """)).isEqualTo(new LocalNetwork(7100, 20, 25, true));
+
+        LinkEnd store = LinkEnd.ofStore(1);
+        LinkEnd hub = LinkEnd.ofHub(2);
+        assertThat(readJson(ProxyConfig.class, """
+                {"version": 1, "control_port": 7100,
+                 "routes": [{"listen_port": 1, "dialer": "store-1", "acceptor": "hub-2", "target_port": 2,
+                             "default_rtt_ms": 3.0}],
+                 "conditions": {"cuts": [{"side": ["store-1"], "peers": ["hub-2"], "direction": "BOTH"}],
+                                "shapes": {"store-1": {"rtt_ms": 4.0, "rate_mbit_per_second": 5.0}}}}
+                """))
+                .isEqualTo(new ProxyConfig(
+                        7100,
+                        List.of(new ProxyConfig.Route(1, store, hub, 2, 3)),
+                        new LinkConditions(
+                                List.of(new Cut(Set.of(store), Set.of(hub), Cut.Direction.BOTH)),
+                                Map.of(store, new LinkShape(4, 5)))));
+    }
+
+    @Test
     void readsNodeCredentials() throws IOException {
         Path file = Files.writeString(directory.resolve("credentials.json"), """
                 {"version": 1, "key": {"private_key": "AQ==", "certificate": "Ag=="}, "authorities": ["Aw=="],
@@ -66,5 +140,9 @@ class ConfigFormatTest {
         assertThat(credentials.authorities()).containsExactly(new byte[] {3});
         assertThat(credentials.minGenerations()).isEqualTo(Map.of(NodeId.ofStore(7, 2), 4));
         assertThat(credentials.tokens()).containsExactly(TokenHash.ofToken(TokenRole.TILL, "abc"));
+    }
+
+    private <T> T readJson(Class<T> type, String content) throws IOException {
+        return ConfigFiles.readJson(Files.writeString(directory.resolve("golden.json"), content), type);
     }
 }

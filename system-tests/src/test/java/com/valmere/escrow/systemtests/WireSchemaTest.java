@@ -1,0 +1,96 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.valmere.escrow.systemtests.harness.Distribution;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The golden file of every Protocol Buffers message, on disk or between nodes. A release may add fields, but one that
+ * removes, renumbers or retypes a field cannot read the previous release's files and messages.
+ */
+class WireSchemaTest {
+    private static final Path GOLDEN_FILE = Path.of("src/test/resources/golden/wire-schema-v1.txt");
+    private static final Path CURRENT_FILE = Path.of("target/wire-schema.txt");
+
+    @Test
+    void everyFieldOfVersion1KeepsItsNumberAndType() throws IOException, ReflectiveOperationException {
+        List<String> fields = new ArrayList<>();
+        for (Path schemaFile : listSchemaFiles()) {
+            FileDescriptor schema = loadDescriptor(Files.readString(schemaFile));
+            describeTypes(schema.getMessageTypes(), schema.getEnumTypes()).forEach(fields::add);
+        }
+        Files.write(CURRENT_FILE, fields.stream().sorted().toList());
+
+        assertThat(Files.readAllLines(GOLDEN_FILE))
+                .isNotEmpty()
+                .filteredOn(field -> !fields.contains(field))
+                .as("fields of %s that are not in %s", GOLDEN_FILE, CURRENT_FILE)
+                .isEmpty();
+    }
+
+    private static List<Path> listSchemaFiles() throws IOException {
+        List<Path> schemaFiles = new ArrayList<>();
+        try (Stream<Path> modules = Files.list(Distribution.PROJECT_DIRECTORY)) {
+            for (Path directory : modules.map(module -> module.resolve("src/main/protobuf/valmere/escrow"))
+                    .filter(Files::isDirectory)
+                    .toList()) {
+                try (Stream<Path> files = Files.list(directory)) {
+                    files.forEach(schemaFiles::add);
+                }
+            }
+        }
+        return schemaFiles;
+    }
+
+    private static FileDescriptor loadDescriptor(String schema) throws ReflectiveOperationException {
+        String className =
+                findGroup("java_package = \"(.*)\"", schema) + "." + findGroup("(?m)^message (\\w+)", schema);
+        return ((Descriptor) Class.forName(className).getMethod("getDescriptor").invoke(null)).getFile();
+    }
+
+    private static String findGroup(String pattern, String text) {
+        return Pattern.compile(pattern)
+                .matcher(text)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+    }
+
+    private static Stream<String> describeTypes(List<Descriptor> messages, List<EnumDescriptor> enums) {
+        return Stream.concat(
+                        messages.stream().flatMap(WireSchemaTest::describeMessage),
+                        enums.stream()
+                                .flatMap(type -> type.getValues().stream())
+                                .map(value -> value.getFullName() + " = " + value.getNumber()))
+                .map(line -> line.replace("valmere.escrow.", ""));
+    }
+
+    private static Stream<String> describeMessage(Descriptor message) {
+        return Stream.concat(
+                message.getFields().stream().map(WireSchemaTest::describeField),
+                describeTypes(message.getNestedTypes(), message.getEnumTypes()));
+    }
+
+    private static String describeField(FieldDescriptor field) {
+        String type = switch (field.getJavaType()) {
+            case MESSAGE -> field.getMessageType().getFullName();
+            case ENUM -> field.getEnumType().getFullName();
+            default -> field.getType().name().toLowerCase(Locale.ROOT);
+        };
+        return field.getFullName() + " = " + field.getNumber() + (field.isRepeated() ? " repeated " : " ") + type;
+    }
+}
