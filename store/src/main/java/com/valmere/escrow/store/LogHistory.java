@@ -31,11 +31,6 @@ final class LogHistory implements HistorySource {
     }
 
     @Override
-    public long getArchivedPosition() {
-        return stateMachine.getState().getArchivedPosition();
-    }
-
-    @Override
     public long skipGap(long position) {
         StoreSeed seed = stateMachine.getState().getSeed();
         return position >= seed.getArchivedPosition() ? Math.max(position, seed.getPosition()) : position;

@@ -20,6 +20,7 @@ import com.valmere.escrow.store.api.StoreApi;
 import com.valmere.escrow.store.api.StoreMetrics;
 import com.valmere.escrow.store.directory.AllowanceDirectory;
 import com.valmere.escrow.store.history.HistoryUploader;
+import com.valmere.escrow.store.link.BacklogSummarizer;
 import com.valmere.escrow.store.link.Gateways;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a store's three nodes: a replica of its state, the till API and, while it leads, the link to the hubs. */
 public final class StoreNode implements Node {
+    private static final long PREPARATION_INTERVAL_MS = 1_000;
+
     private final NodeContext context;
     private final StoreStateMachine stateMachine;
     private final Replica<Result> replica;
@@ -52,6 +55,7 @@ public final class StoreNode implements Node {
         this.replica = replicaFactory.startReplica(stateMachine);
         this.linkResources = new LinkResources(
                 settings.reports(),
+                new BacklogSummarizer(context, settings.reports()),
                 new Gateways(context, homeHub),
                 new Leases(context.loop(), context.shardCount()),
                 new AllowanceDirectory(context),
@@ -75,6 +79,7 @@ public final class StoreNode implements Node {
         context.network().addDisconnectListener(gateways::handleDisconnect);
         node.linkResources.directory().start(node.replica, gateways::getGateway);
         node.registerGauges();
+        context.loop().scheduleRepeatedly(PREPARATION_INTERVAL_MS, node::prepareReconnection);
         node.replica.addLeadershipListener(node::handleLeadershipChange);
         node.stateMachine.setRestartListener(node::handleRestart);
         node.handleRestart();
@@ -90,6 +95,11 @@ public final class StoreNode implements Node {
     /** Returns the position of this replica's last event, or 0 while it has no state. Confined to the event loop. */
     public long getPosition() {
         return stateMachine.hasState() ? getState().getLog().getPosition() : 0;
+    }
+
+    /** Returns the number of events that are not known to be archived. Confined to the event loop. */
+    public long getBacklogEventCount() {
+        return stateMachine.hasState() ? getPosition() - getBacklogStartPosition() : 0;
     }
 
     @Override
@@ -148,6 +158,8 @@ public final class StoreNode implements Node {
         }
         if (stateMachine.hasState()) {
             linkResources.directory().discardIfOlderThan(getState().getSeed());
+            linkResources.summarizer().discardSummary();
+            uploader.getBlocks().discardBlocks(getBacklogStartPosition());
         }
     }
 
@@ -155,6 +167,25 @@ public final class StoreNode implements Node {
         leader = null;
         uploader.stop();
         previous.stop();
+    }
+
+    /** Does a reconnection's work during the cut. Every node does, because any of them may lead when the link returns. */
+    private void prepareReconnection() {
+        if (!stateMachine.hasState()) {
+            return;
+        }
+        StoreState state = getState();
+        uploader.getBlocks().discardBlocks(getBacklogStartPosition());
+        if (state.getMode() == Mode.PARTITIONED) {
+            uploader.getBlocks().prepareBlock(getBacklogStartPosition());
+            linkResources.summarizer().extendSummary(state);
+        } else {
+            linkResources.summarizer().discardSummary();
+        }
+    }
+
+    private long getBacklogStartPosition() {
+        return Math.max(getState().getArchivedPosition(), getState().getSeed().getPosition());
     }
 
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

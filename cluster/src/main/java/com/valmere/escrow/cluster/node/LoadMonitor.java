@@ -5,12 +5,16 @@ import java.util.function.LongSupplier;
 
 /**
  * Detects the start and the end of a high load from the growth of a store's event log, which the leader and the
- * followers see alike. Confined to the event loop.
+ * followers see alike. A long backlog counts too, because a reconnection allocates as much in its first seconds.
+ * Confined to the event loop.
  */
 final class LoadMonitor implements Runnable {
     static final long SAMPLE_INTERVAL_MS = 1_000;
 
     private static final long HIGH_LOAD_EVENTS_PER_SAMPLE = 4_000;
+
+    /** A quarter of an hour at the peak rate. */
+    private static final long LONG_BACKLOG_EVENT_COUNT = 30_000;
 
     /** One sample is not enough: a snapshot's installation or a catch-up makes the position jump. */
     private static final int START_SAMPLE_COUNT = 2;
@@ -18,6 +22,7 @@ final class LoadMonitor implements Runnable {
     private static final int END_SAMPLE_COUNT = 10;
 
     private final LongSupplier position;
+    private final LongSupplier backlogEventCount;
     private final Consumer<Boolean> changeListener;
     private long previousPosition;
     private boolean isHighLoad;
@@ -26,8 +31,9 @@ final class LoadMonitor implements Runnable {
     private int contrarySampleCount;
 
     /** @param changeListener receives each new value of {@link #isHighLoad} */
-    LoadMonitor(LongSupplier position, Consumer<Boolean> changeListener) {
+    LoadMonitor(LongSupplier position, LongSupplier backlogEventCount, Consumer<Boolean> changeListener) {
         this.position = position;
+        this.backlogEventCount = backlogEventCount;
         this.changeListener = changeListener;
         this.previousPosition = position.getAsLong();
     }
@@ -39,7 +45,8 @@ final class LoadMonitor implements Runnable {
     @Override
     public void run() {
         long currentPosition = position.getAsLong();
-        boolean isHighSample = currentPosition - previousPosition >= HIGH_LOAD_EVENTS_PER_SAMPLE;
+        boolean isHighSample = currentPosition - previousPosition >= HIGH_LOAD_EVENTS_PER_SAMPLE
+                || backlogEventCount.getAsLong() >= LONG_BACKLOG_EVENT_COUNT;
         previousPosition = currentPosition;
         contrarySampleCount = isHighSample == isHighLoad ? 0 : contrarySampleCount + 1;
         if (contrarySampleCount == (isHighLoad ? END_SAMPLE_COUNT : START_SAMPLE_COUNT)) {

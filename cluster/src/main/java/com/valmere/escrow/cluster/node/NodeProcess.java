@@ -117,6 +117,7 @@ final class NodeProcess implements AutoCloseable {
         YoungGenerationSizer sizer = new YoungGenerationSizer();
         LoadMonitor monitor = new LoadMonitor(
                 store::getPosition,
+                store::getBacklogEventCount,
                 isHighLoad -> loop.runInBackground(Executors.callable(() -> sizer.setEnlarged(isHighLoad))));
         HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
         loop.scheduleRepeatedly(LoadMonitor.SAMPLE_INTERVAL_MS, monitor);

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class LoadMonitorTest {
     private final List<Boolean> changes = new ArrayList<>();
     private long position = 1_000_000;
-    private final LoadMonitor monitor = new LoadMonitor(() -> position, changes::add);
+    private long backlogEventCount;
+    private final LoadMonitor monitor = new LoadMonitor(() -> position, () -> backlogEventCount, changes::add);
 
     @Test
     void aJumpOfThePositionIsNotAHighLoad() {
@@ -29,6 +30,17 @@ class LoadMonitorTest {
         assertThat(changes).containsExactly(true);
 
         addSamples(1, 33);
+        assertThat(changes).containsExactly(true, false);
+    }
+
+    @Test
+    void aLongBacklogIsAHighLoadUntilItIsArchived() {
+        backlogEventCount = 720_000;
+        addSamples(100, 33);
+        assertThat(changes).containsExactly(true);
+
+        backlogEventCount = 1_000;
+        addSamples(10, 33);
         assertThat(changes).containsExactly(true, false);
     }
 

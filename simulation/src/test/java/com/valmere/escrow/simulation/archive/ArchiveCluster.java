@@ -76,15 +76,16 @@ final class ArchiveCluster implements LedgerClient {
         archives.put(node, archive);
     }
 
-    void startUploader(NodeId node, IntSupplier gateway) {
+    HistoryUploader startUploader(NodeId node, IntSupplier gateway) {
         int store = node.group();
         NodeContext context = simulator.getHost(node).start();
-        new HistoryUploader(
-                        context,
-                        getLog(store),
-                        () -> getArchiveHost(gateway.getAsInt(), store).getId(),
-                        position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position))
-                .start();
+        HistoryUploader uploader = new HistoryUploader(
+                context,
+                getLog(store),
+                () -> getArchiveHost(gateway.getAsInt(), store).getId(),
+                position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position));
+        uploader.start();
+        return uploader;
     }
 
     long getArchivedPosition(int hub, int store) {

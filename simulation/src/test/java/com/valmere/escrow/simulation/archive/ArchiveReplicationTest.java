@@ -9,6 +9,7 @@ import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
+import com.valmere.escrow.store.history.HistoryBlocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.LongAdder;
@@ -128,16 +129,24 @@ class ArchiveReplicationTest {
         cluster.awaitAllHubs(1);
         SimulatedNetwork.Cut cut = getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
         cluster.getLog(1).appendEvents(200_000);
-        cluster.simulator.runFor(20_000);
-        SimulatedDisk disk = cluster.simulator.getHost(NodeId.ofStore(1, 1)).getDisk();
-        disk.flipBit(disk.listAllPaths().getFirst(), 8_000);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        HistoryBlocks blocks =
+                cluster.startUploader(NodeId.ofStore(1, 2), () -> 1).getBlocks();
+        for (int second = 0; second < 10; second++) {
+            blocks.prepareBlock(500);
+            cluster.simulator.runFor(1_000);
+        }
+        SimulatedDisk disk = cluster.simulator.getHost(NodeId.ofStore(1, 2)).getDisk();
+        disk.flipBit(disk.listAllPaths().getLast(), 8_000);
         long readPositionCount = cluster.getLog(1).getReadPositionCount();
 
         cut.heal();
         cluster.awaitAllHubs(1);
-        cluster.simulator.runFor(3_000);
+        blocks.discardBlocks(cluster.getLog(1).getLastPosition());
+        cluster.simulator.runFor(1_000);
 
-        assertThat(cluster.getLog(1).getReadPositionCount() - readPositionCount).isLessThan(70_000);
+        // The block in which the hub's cursor lies, the damaged one, and the rest after the last full one.
+        assertThat(cluster.getLog(1).getReadPositionCount() - readPositionCount).isLessThan(100_000);
         assertThat(disk.listAllPaths()).isEmpty();
         cluster.assertCompleteHistory(2, 1);
     }

@@ -30,11 +30,6 @@ final class FakeEventLog implements HistorySource {
         return lastPosition;
     }
 
-    @Override
-    public long getArchivedPosition() {
-        return 0;
-    }
-
     long getReadPositionCount() {
         return readPositionCount;
     }

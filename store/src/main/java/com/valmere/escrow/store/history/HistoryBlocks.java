@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * CPU. The files are a cache: they are never synced, and a block whose file is damaged is encoded again. Confined to the
  * event loop; all file access and encoding run in the background.
  */
-final class HistoryBlocks {
+public final class HistoryBlocks {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryBlocks.class);
     private static final String DIRECTORY_NAME = "history-cache";
     private static final int READ_STEP_POSITIONS = 1_024;
@@ -35,6 +35,7 @@ final class HistoryBlocks {
     private final NavigableSet<Long> afterPositions = new TreeSet<>();
 
     private long preparedPosition;
+    private long discardedPosition;
     private boolean isPreparing;
 
     /** Deletes the files of an earlier process. */
@@ -64,21 +65,21 @@ final class HistoryBlocks {
         });
     }
 
-    /** Prepares one more block of what follows {@code archivedPosition}, if the log has enough for one. */
-    void prepareBlock(long archivedPosition) {
+    /** Prepares one more block of what follows {@code archivedPosition}, if the log has enough for one and no gap. */
+    public void prepareBlock(long archivedPosition) {
         long afterPosition = Math.max(archivedPosition, preparedPosition);
         long lastPosition = source.getLastPosition();
-        long readPosition = source.skipGap(afterPosition);
-        if (isPreparing || lastPosition - readPosition < MIN_PREPARED_POSITION_COUNT) {
+        if (isPreparing || lastPosition - afterPosition < MIN_PREPARED_POSITION_COUNT) {
             return;
         }
         isPreparing = true;
         context.loop()
-                .runInBackground(() -> writeBlock(encodeBlock(afterPosition, readPosition, lastPosition)))
+                .runInBackground(() -> writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition)))
                 .whenComplete((blockLastPosition, failure) -> {
                     isPreparing = false;
                     preparedPosition = failure == null ? blockLastPosition : lastPosition;
                     afterPositions.add(afterPosition);
+                    discardBlocks(discardedPosition);
                     if (failure != null) {
                         LOGGER.warn(
                                 "Cannot prepare the block after position {}: {}", afterPosition, failure.toString());
@@ -87,13 +88,13 @@ final class HistoryBlocks {
     }
 
     /** Deletes the prepared blocks that start before {@code position}. */
-    void discardBlocks(long position) {
+    public void discardBlocks(long position) {
+        discardedPosition = position;
         NavigableSet<Long> discarded = afterPositions.headSet(position, false);
         if (!discarded.isEmpty()) {
             List<String> names =
                     discarded.stream().map(HistoryBlocks::getFileName).toList();
             discarded.clear();
-            preparedPosition = afterPositions.isEmpty() ? 0 : preparedPosition;
             deleteFiles(_ -> names);
         }
     }

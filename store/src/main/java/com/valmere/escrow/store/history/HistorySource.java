@@ -9,9 +9,6 @@ public interface HistorySource {
     /** Returns the position of the last committed event. Called on the event loop. */
     long getLastPosition();
 
-    /** Returns a position that is known to be archived. The log still holds all later ones. Called on the event loop. */
-    long getArchivedPosition();
-
     /**
      * Returns the end of the gap that follows {@code position} in the history of a rebuilt store, or {@code position}
      * if there is none. Called on the event loop.

@@ -32,9 +32,6 @@ public final class HistoryUploader {
     private static final long IDLE_ANNOUNCE_INTERVAL_MS = 10_000;
 
     private static final long ANNOUNCE_TIMEOUT_MS = 15_000;
-
-    /** A backlog that no hub has fetched from for this long means a cut. */
-    private static final long FETCH_TIMEOUT_MS = 5_000;
     /** The depth of a hub's pipeline. */
     private static final int MAX_CACHED_BLOCK_COUNT = 3;
 
@@ -52,7 +49,6 @@ public final class HistoryUploader {
 
     private long archivedPosition;
     private long lastAnnounceTimeMs;
-    private long lastFetchTimeMs;
 
     /** @param onArchived gets, while started, each higher position that two hubs have fsynced */
     public HistoryUploader(
@@ -66,11 +62,14 @@ public final class HistoryUploader {
         rpc.serve(this::serveFetch);
     }
 
+    public HistoryBlocks getBlocks() {
+        return blocks;
+    }
+
     /** Starts announcing, when this node becomes the leader. */
     public void start() {
         if (announceTimer == null) {
             archivedPosition = 0;
-            lastFetchTimeMs = context.loop().getMonotonicTimeMs();
             announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::announceIfDue);
         }
     }
@@ -80,7 +79,6 @@ public final class HistoryUploader {
             announceTimer.cancel();
             announceTimer = null;
             blockByAfterPosition.clear();
-            blocks.discardBlocks(Long.MAX_VALUE);
         }
     }
 
@@ -93,9 +91,6 @@ public final class HistoryUploader {
 
     private void announceIfDue() {
         long nowMs = context.loop().getMonotonicTimeMs();
-        if (nowMs - lastFetchTimeMs >= FETCH_TIMEOUT_MS) {
-            blocks.prepareBlock(Math.max(archivedPosition, source.getArchivedPosition()));
-        }
         long lastPosition = source.getLastPosition();
         if (lastPosition <= archivedPosition && nowMs - lastAnnounceTimeMs < IDLE_ANNOUNCE_INTERVAL_MS) {
             return;
@@ -114,7 +109,6 @@ public final class HistoryUploader {
         if (announceTimer != null && position > archivedPosition) {
             archivedPosition = position;
             blockByAfterPosition.keySet().removeIf(afterPosition -> afterPosition < position);
-            blocks.discardBlocks(position);
             onArchived.accept(position);
         }
     }
@@ -130,7 +124,6 @@ public final class HistoryUploader {
                     new UnavailableException(context.id() + " serves no block after " + fetch.getAfterPosition()));
         }
         long startTimeMs = context.loop().getMonotonicTimeMs();
-        lastFetchTimeMs = startTimeMs;
         return getBlock(fetch.getAfterPosition()).thenApply(block -> {
             Chunk chunk = block.createChunk(fetch, context.loop().getMonotonicTimeMs() - startTimeMs);
             return ArchiveResponse.newBuilder().setChunk(chunk).build();

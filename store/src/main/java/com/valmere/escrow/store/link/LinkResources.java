@@ -8,6 +8,7 @@ import com.valmere.escrow.store.directory.AllowanceDirectory;
 /** The parts of the hub link that belong to the node, and outlive a term of leadership. */
 public record LinkResources(
         ReportSettings reportSettings,
+        BacklogSummarizer summarizer,
         Gateways gateways,
         Leases leases,
         AllowanceDirectory directory,

@@ -1,6 +1,5 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
@@ -62,7 +61,7 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
-        this.summarizer = new BacklogSummarizer(context, state, this::createEmptyBuilder, settings);
+        this.summarizer = resources.summarizer();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new Stream(shard, state.getSession(shard).getMergedPosition()))
                 .toList();
@@ -102,7 +101,6 @@ final class Reporter {
         } else if (!gateways.isAtHome() && tickCount % TICKS_PER_HOME_PROBE == 0) {
             sendProbes(gateways.beginHomeProbe(), streams);
         }
-        summarizeBacklog();
         tickCount++;
     }
 
@@ -123,20 +121,6 @@ final class Reporter {
             scheduleFlush();
         }
         return acknowledgement;
-    }
-
-    /** Once a shard answers, its report scans what the summary lacks. */
-    private void summarizeBacklog() {
-        List<Stream> partitioned = streams.stream()
-                .filter(stream -> !state.getSession(stream.shard).isLive())
-                .toList();
-        if (partitioned.isEmpty()) {
-            summarizer.discardSummary();
-        } else if (partitioned.stream().allMatch(stream -> isSilent(stream.shard))) {
-            summarizer.extendSummary(partitioned.stream()
-                    .mapToLong(stream -> stream.window.getNextStartPosition())
-                    .reduce(0, Math::max));
-        }
     }
 
     private boolean isSilent(int shard) {
@@ -223,7 +207,7 @@ final class Reporter {
 
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
     private ReportBuilder createBuilder(List<Stream> lane) {
-        ReportBuilder builder = createEmptyBuilder();
+        ReportBuilder builder = summarizer.createBuilder(state);
         for (Stream stream : lane) {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)
@@ -237,16 +221,6 @@ final class Reporter {
             stream.isDue = false;
         }
         return builder;
-    }
-
-    private ReportBuilder createEmptyBuilder() {
-        return new ReportBuilder(
-                state.getLog().createReader(),
-                state.getEffects(),
-                summarizer.getSummary(),
-                context.shardCount(),
-                Keys.getHomeShard(context.id().group(), context.shardCount()),
-                settings.maxKeyCount());
     }
 
     private Report.Builder createEmptyReport(Stream stream) {
