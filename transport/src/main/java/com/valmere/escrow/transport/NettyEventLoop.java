@@ -44,7 +44,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** A timer that is later than this found the loop blocked or the process paused. */
     private static final long TIMER_LATENESS_NS = 10_000_000;
 
-    private static final int MAX_IO_THREAD_COUNT = 8;
+    private static final int MAX_IO_THREAD_COUNT = 4;
 
     private final EventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
