@@ -30,11 +30,11 @@ public final class NodeCommandLine {
     private static final List<String> STORE_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-Xms16m",
-            // YoungGenerationSizer moves between these two sizes.
+            // YoungGenerationSizer moves between this size and a fifth of the heap's limit.
             "-XX:NewSize=4m",
-            "-XX:MaxNewSize=128m",
             "-XX:NewRatio=4",
-            "-Xmx640m",
+            "-XX:MaxRAMPercentage=50",
+            "-XX:ErgoHeapSizeLimit=3200m",
             // These let HeapCompactor return the garbage's memory.
             "-XX:MinHeapFreeRatio=5",
             "-XX:MaxHeapFreeRatio=10",
