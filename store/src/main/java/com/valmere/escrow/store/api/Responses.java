@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Renders responses. The body of an outcome depends on its log record alone, so a replay has the same bytes. */
 record Responses(int store, Catalog catalog) {
@@ -84,7 +85,7 @@ record Responses(int store, Catalog catalog) {
         Outcome outcome = record.getOutcome();
         EncodedRequest request = outcome.getRequest();
         OperationType type = RequestCodec.getType(request);
-        byte[] body = OperationWriter.encodeObject(json -> {
+        Supplier<byte[]> bodyEncoder = () -> OperationWriter.encodeObject(json -> {
             OperationWriter.writeSuccessFields(
                     json,
                     store,
@@ -106,7 +107,7 @@ record Responses(int store, Catalog catalog) {
                 json.writeNumberProperty("amount", request.getGiftCard().getAmount());
             }
         });
-        return new HttpResponse(type.getSuccessStatus(), HttpResponse.JSON, body, Map.of());
+        return new HttpResponse(type.getSuccessStatus(), HttpResponse.JSON, bodyEncoder, Map.of());
     }
 
     private HttpResponse describeRefusal(Outcome outcome) {

@@ -303,15 +303,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private static FullHttpResponse encodeResponse(Exchange exchange, HttpResponse response) {
+        byte[] body = response.body();
         FullHttpResponse message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
-                exchange.head.method().equals(HttpMethod.HEAD)
-                        ? Unpooled.EMPTY_BUFFER
-                        : Unpooled.wrappedBuffer(response.body()));
+                exchange.head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
         message.headers()
                 .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         response.headers().forEach(message.headers()::add);
         if (exchange.isLast) {
             message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
