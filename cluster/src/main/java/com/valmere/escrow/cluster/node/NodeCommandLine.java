@@ -50,9 +50,9 @@ public final class NodeCommandLine {
             // the sale path within a minute at the usual rate.
             "-XX:Tier3InvokeNotifyFreqLog=8",
             "-XX:Tier4InvocationThreshold=1000",
-            // Less inlining and no unrolling save more than half of that compilation's time, and some of its memory.
-            "-XX:FreqInlineSize=70",
-            "-XX:InlineSmallCode=500",
+            // Less inlining and no unrolling save compilation time and memory. Still less would slow a saturated store.
+            "-XX:FreqInlineSize=120",
+            "-XX:InlineSmallCode=800",
             "-XX:LoopUnrollLimit=0",
             // The profiling code before it is compiled once, and with little inlining, which saves 4 MiB.
             "-XX:Tier3DelayOn=100000",
