@@ -27,14 +27,14 @@ public final class NodeCommandLine {
             // Relocating the AOT cache to a random address would give each process a private copy of it.
             "-XX:ArchiveRelocationMode=0");
 
-    private static final List<String> STORE_OPTIONS = List.of(
+    static final List<String> STORE_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-Xms16m",
             // YoungGenerationSizer moves between this size and a fifth of the heap's limit.
             "-XX:NewSize=4m",
             "-XX:NewRatio=4",
             "-XX:MaxRAMPercentage=50",
-            "-XX:ErgoHeapSizeLimit=3200m",
+            "-XX:ErgoHeapSizeLimit=2560m",
             // These let HeapCompactor return the garbage's memory.
             "-XX:MinHeapFreeRatio=5",
             "-XX:MaxHeapFreeRatio=10",

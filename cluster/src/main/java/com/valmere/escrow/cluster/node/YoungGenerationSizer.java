@@ -25,7 +25,7 @@ final class YoungGenerationSizer {
             idleMinFreeRatio = options.getVMOption(MIN_FREE_RATIO).getValue();
             idleMaxFreeRatio = options.getVMOption(MAX_FREE_RATIO).getValue();
             options.setVMOption(MAX_FREE_RATIO, "100");
-            options.setVMOption(MIN_FREE_RATIO, "100");
+            options.setVMOption(MIN_FREE_RATIO, "99");
         } else {
             options.setVMOption(MIN_FREE_RATIO, idleMinFreeRatio);
             options.setVMOption(MAX_FREE_RATIO, idleMaxFreeRatio);
