@@ -56,7 +56,7 @@ final class StoreNodes {
     }
 
     /** Sends a POST of {@code body}, or a GET if it is null. An interrupt ends the wait, and stays set. */
-    Exchange exchange(String path, byte @Nullable [] body) {
+    Exchange sendRequest(String path, byte @Nullable [] body) {
         BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
         List<CompletableFuture<?>> attempts = new ArrayList<>();
         int firstIndex = preferredIndex;
@@ -95,7 +95,7 @@ final class StoreNodes {
         return new Exchange(null, lastFailure);
     }
 
-    /** Sends one POST, and ignores its fate. */
+    /** Sends one POST, and ignores its outcome. */
     void sendHint(String path, byte[] body) {
         httpClient.sendAsync(createRequest(preferredIndex, path, body), HttpResponse.BodyHandlers.discarding());
     }

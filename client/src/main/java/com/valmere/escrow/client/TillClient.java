@@ -50,7 +50,7 @@ public final class TillClient {
      *     one of this identity
      */
     public Result submit(Request request) {
-        StoreNodes.Exchange exchange = nodes.exchange(getPath(request.operation()), encodeRequest(request));
+        StoreNodes.Exchange exchange = nodes.sendRequest(getPath(request.operation()), encodeRequest(request));
         HttpResponse<byte[]> response = exchange.response();
         // A token may be revoked between attempts, so its rejection says nothing about an earlier attempt.
         if (response == null || (exchange.lastFailure() != null && isAccessDenied(response))) {
@@ -117,7 +117,7 @@ public final class TillClient {
     }
 
     private HttpResponse<byte[]> requireResponse(String path, byte @Nullable [] body) {
-        StoreNodes.Exchange exchange = nodes.exchange(path, body);
+        StoreNodes.Exchange exchange = nodes.sendRequest(path, body);
         if (exchange.response() == null) {
             throw new StoreException(StoreException.UNAVAILABLE, String.valueOf(exchange.lastFailure()));
         }

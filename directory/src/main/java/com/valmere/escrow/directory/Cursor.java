@@ -12,7 +12,7 @@ package com.valmere.escrow.directory;
  * @param pendingIndex the index that finishing it reaches: the least of its pages'
  */
 record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex) {
-    static Cursor at(long ledgerIndex) {
+    static Cursor ofIndex(long ledgerIndex) {
         return new Cursor(ledgerIndex, 0, false, Long.MAX_VALUE);
     }
 
@@ -20,7 +20,7 @@ record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex
     boolean isRestartedBy(Page page) {
         return afterKey != 0
                 && isFull != (page.getFromIndex() == 0)
-                && at(ledgerIndex).isContinuedBy(page);
+                && ofIndex(ledgerIndex).isContinuedBy(page);
     }
 
     boolean isContinuedBy(Page page) {
@@ -34,7 +34,7 @@ record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex
     Cursor advance(Page page) {
         long reachedIndex = Math.min(pendingIndex, page.getToIndex());
         return page.getLastKey() == Page.MAX_KEY
-                ? at(reachedIndex)
+                ? ofIndex(reachedIndex)
                 : new Cursor(ledgerIndex, page.getLastKey(), page.getFromIndex() == 0, reachedIndex);
     }
 }

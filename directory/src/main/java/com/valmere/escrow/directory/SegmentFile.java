@@ -22,7 +22,7 @@ final class SegmentFile {
     SegmentFile(String name, DiskFile file, long ledgerIndex) {
         this.name = name;
         this.file = file;
-        this.cursor = Cursor.at(ledgerIndex);
+        this.cursor = Cursor.ofIndex(ledgerIndex);
     }
 
     String getName() {
@@ -77,7 +77,7 @@ final class SegmentFile {
     void discardUnfinishedSegment() throws IOException {
         sizeBytes = pendingOffsets.getLong(0);
         file.truncate(sizeBytes);
-        cursor = Cursor.at(cursor.ledgerIndex());
+        cursor = Cursor.ofIndex(cursor.ledgerIndex());
         clearPendingPages();
     }
 

@@ -90,7 +90,7 @@ final class SegmentLog {
     }
 
     private Cursor getCursor() {
-        return files.isEmpty() ? Cursor.at(0) : files.getLast().getCursor();
+        return files.isEmpty() ? Cursor.ofIndex(0) : files.getLast().getCursor();
     }
 
     private void loadFile(String name) throws IOException {

@@ -48,7 +48,7 @@ final class ShardDirectory {
         try {
             return view.findAllowance(accountKey);
         } catch (IOException e) {
-            repair(e);
+            repairFiles(e);
             return 0;
         }
     }
@@ -58,7 +58,7 @@ final class ShardDirectory {
         try {
             return view.findNextPage(client);
         } catch (IOException e) {
-            repair(e);
+            repairFiles(e);
             return null;
         }
     }
@@ -108,7 +108,7 @@ final class ShardDirectory {
         }
     }
 
-    private void repair(IOException cause) {
+    private void repairFiles(IOException cause) {
         view = ShardView.EMPTY;
         recordFailure(cause);
         append(List.of());

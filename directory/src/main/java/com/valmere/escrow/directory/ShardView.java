@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param segments a full segment and the changes since, oldest first; or none
  */
 record ShardView(List<Segment> segments, Cursor cursor) {
-    static final ShardView EMPTY = new ShardView(List.of(), Cursor.at(0));
+    static final ShardView EMPTY = new ShardView(List.of(), Cursor.ofIndex(0));
 
     long findAllowance(long accountKey) throws IOException {
         for (Segment segment : segments.reversed()) {

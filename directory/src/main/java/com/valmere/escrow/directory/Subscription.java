@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  */
 public final class Subscription {
-    /** How long a subscription goes without news before it repeats its request, to the fallbacks as well. */
+    /** How long a subscription goes without an update before it repeats its request, to the fallbacks as well. */
     public static final long RETRY_INTERVAL_MS = 2_000;
 
     /** How long a store lets changes accumulate at its gateway, which bounds its nodes' wake-ups and writes. */

@@ -53,20 +53,21 @@ final class TillWorkload {
     void sendRandomRequest() {
         int store = 1 + random.nextInt(plan.storeCount());
         switch (sent.isEmpty() ? -1 : random.nextInt(28)) {
-            case 4, 5 -> readOutcome(pick(sent));
-            case 6 -> readLastSequence(pick(sent));
-            case 0, 1 -> sendRequest(pick(sent));
-            case 2 -> sendConflictingRequest(pick(sent));
+            case 4, 5 -> readOutcome(drawElement(sent));
+            case 6 -> readLastSequence(drawElement(sent));
+            case 0, 1 -> sendRequest(drawElement(sent));
+            case 2 -> sendConflictingRequest(drawElement(sent));
             case 3 ->
                 client.send(
                         Request.ofWrite(
                                 ApiClient.getStoreNodes(store),
                                 "POST",
                                 "/v1/prefetch",
-                                Map.of("account", pick(plan.accounts()))),
+                                Map.of("account", drawElement(plan.accounts()))),
                         _ -> {});
             default ->
-                sendOperation(createRandomOperation(store, sales.isEmpty() ? OperationKind.SALE : pick(typeMix)));
+                sendOperation(
+                        createRandomOperation(store, sales.isEmpty() ? OperationKind.SALE : drawElement(typeMix)));
         }
     }
 
@@ -186,7 +187,7 @@ final class TillWorkload {
     private TillOperation createRandomOperation(int store, OperationKind type) {
         TillOperation recentSale = sales.isEmpty()
                 ? null
-                : pick(sales.subList(Math.max(0, sales.size() - RECENT_SALE_COUNT), sales.size()));
+                : drawElement(sales.subList(Math.max(0, sales.size() - RECENT_SALE_COUNT), sales.size()));
         boolean isAtSaleStore = type == OperationKind.VOID || (type == OperationKind.RETURN && random.nextBoolean());
         TillOperation operation = createOperation(isAtSaleStore ? recentSale.store : store, type);
         switch (type) {
@@ -197,11 +198,11 @@ final class TillWorkload {
             }
             case RETURN -> fillReturn(operation, recentSale);
             case DELIVERY -> {
-                addLine(operation, pick(plan.skus()), random.nextLong(1, 20));
+                addLine(operation, drawElement(plan.skus()), random.nextLong(1, 20));
                 operation.body.put("reason", random.nextInt(4) == 0 ? "found" : "delivery");
             }
-            case WRITE_OFF -> addLine(operation, pick(plan.skus()), -random.nextLong(1, 4));
-            case ACCOUNT_SIGNUP -> operation.body.put("account", pick(plan.accounts()));
+            case WRITE_OFF -> addLine(operation, drawElement(plan.skus()), -random.nextLong(1, 4));
+            case ACCOUNT_SIGNUP -> operation.body.put("account", drawElement(plan.accounts()));
             case GIFT_CARD_ISSUE -> operation.body.put("amount", random.nextLong(1, 100));
             case SUPPLIER_CHARGE -> {
                 operation.body.put("supplier", "supplier-1");
@@ -215,16 +216,16 @@ final class TillWorkload {
         sale.body.put("lines", List.of());
         int paymentKind = random.nextInt(8);
         if (paymentKind < 2) {
-            addPoints(sale, pick(plan.accounts()), "redeem_points", -random.nextLong(1, 40));
+            addPoints(sale, drawElement(plan.accounts()), "redeem_points", -random.nextLong(1, 40));
         } else if (paymentKind == 2 && !giftCardCodes.isEmpty()) {
-            addGiftCard(sale, pick(giftCardCodes), random.nextLong(1, 40));
+            addGiftCard(sale, drawElement(giftCardCodes), random.nextLong(1, 40));
         }
         if (plan.earnsPoints() && random.nextInt(4) == 0) {
-            String account = (String) sale.body.getOrDefault("account", pick(plan.accounts()));
+            String account = (String) sale.body.getOrDefault("account", drawElement(plan.accounts()));
             addPoints(sale, account, "earn_points", random.nextLong(1, 30));
         }
         for (int count = random.nextInt(sale.getChanges().isEmpty() ? 1 : 0, 3); count > 0; count--) {
-            addLine(sale, pick(plan.skus()), -random.nextLong(1, 4));
+            addLine(sale, drawElement(plan.skus()), -random.nextLong(1, 4));
         }
     }
 
@@ -234,7 +235,9 @@ final class TillWorkload {
                 .toList();
         addLine(
                 saleReturn,
-                soldLines.isEmpty() ? pick(plan.skus()) : pick(soldLines).key().name(),
+                soldLines.isEmpty()
+                        ? drawElement(plan.skus())
+                        : drawElement(soldLines).key().name(),
                 random.nextLong(1, 3));
         if (sale.body.containsKey("earn_points")) {
             addPoints(saleReturn, (String) sale.body.get("account"), "reverse_points", -random.nextLong(1, 20));
@@ -265,7 +268,7 @@ final class TillWorkload {
         sale.addChange(Key.ofGiftCard(code), -amount);
     }
 
-    private <T> T pick(List<T> values) {
+    private <T> T drawElement(List<T> values) {
         return values.get(random.nextInt(values.size()));
     }
 

@@ -157,7 +157,7 @@ class DiskFaultTest {
         cluster.killNodes(nodesC);
         waitForProgress();
         cluster.killNodes(nodesB);
-        // Paused until the others listen, because a till gives up when no node accepts its connection.
+        // Paused until the others listen, because a till stops retrying when no node accepts its connection.
         pauseNodes(nodesA);
 
         // The store's copy goes over the existing files, and the shard's into an empty directory.

@@ -6,7 +6,7 @@ import com.valmere.escrow.runtime.NodeId;
 public final class Regions {
     private Regions() {}
 
-    /** Deals the stores to the regions in turn. */
+    /** Assigns the stores to the regions round-robin. */
     public static int getDefaultRegion(int store) {
         return 1 + (store - 1) % NodeId.REPLICA_COUNT;
     }

@@ -98,7 +98,7 @@ public final class CsvImport {
         return new Result(sumField(answers, "applied_count"), sumField(answers, "skipped_count"));
     }
 
-    /** Gives each batch the rows of one shard, so that it is one Raft command, and lets the shards take turns. */
+    /** Gives each batch the rows of one shard, so that it is one Raft command, and interleaves the shards. */
     private List<Batch> splitIntoBatches(int shardCount) {
         List<IntList> rowsByShard =
                 Stream.<IntList>generate(IntArrayList::new).limit(shardCount).toList();

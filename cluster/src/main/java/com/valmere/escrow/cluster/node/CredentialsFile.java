@@ -41,16 +41,16 @@ final class CredentialsFile {
     }
 
     /** Calls {@code listener} on {@code loop} after each reload. */
-    void watch(EventLoop loop, Runnable listener) {
+    void watchFile(EventLoop loop, Runnable listener) {
         loop.schedule(POLL_INTERVAL_MS, () -> {
             String version = readVersion();
             if (version.equals(loadedVersion)) {
-                watch(loop, listener);
+                watchFile(loop, listener);
                 return;
             }
             loadedVersion = version;
             loop.runInBackground(this::loadAuthenticator).whenComplete((loaded, failure) -> {
-                watch(loop, listener);
+                watchFile(loop, listener);
                 isCurrent = failure == null;
                 if (failure == null) {
                     authenticator = loaded;

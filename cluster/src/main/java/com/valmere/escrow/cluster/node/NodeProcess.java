@@ -106,7 +106,7 @@ final class NodeProcess implements AutoCloseable {
         node = startedNode;
         SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown, metrics);
         startedNode.registerRoutes(router);
-        credentials.watch(loop, network::closeRevokedConnections);
+        credentials.watchFile(loop, network::closeRevokedConnections);
         if (startedNode instanceof StoreNode store) {
             sizeHeapByLoad(store);
         }

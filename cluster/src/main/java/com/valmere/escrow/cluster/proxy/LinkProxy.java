@@ -78,25 +78,25 @@ public final class LinkProxy implements AutoCloseable {
     void applyConfig(ProxyConfig config) {
         List<Future<?>> updates = new ArrayList<>();
         for (ProxyConfig.Route route : config.routes()) {
-            RouteListener.Lanes lanes = createLanes(route, config.conditions());
+            RouteListener.Directions directions = createDirections(route, config.conditions());
             updates.add(listenersByPort
-                    .computeIfAbsent(route.listenPort(), _ -> RouteListener.start(route, loops.next(), lanes))
-                    .setLanes(lanes));
+                    .computeIfAbsent(route.listenPort(), _ -> RouteListener.start(route, loops.next(), directions))
+                    .setDirections(directions));
         }
         updates.forEach(Future::syncUninterruptibly);
     }
 
-    private RouteListener.Lanes createLanes(ProxyConfig.Route route, LinkConditions conditions) {
+    private RouteListener.Directions createDirections(ProxyConfig.Route route, LinkConditions conditions) {
         boolean isShapedByDialer = conditions.shapes().containsKey(route.dialer());
         LinkEnd shapedEnd = isShapedByDialer ? route.dialer() : route.acceptor();
         LinkShape shape = conditions.shapes().getOrDefault(shapedEnd, new LinkShape(route.defaultRttMs(), 0));
         long delayNanos = (long) (shape.rttMs() * 1e6 / 2);
-        return new RouteListener.Lanes(
-                new Lane(
+        return new RouteListener.Directions(
+                new LinkDirection(
                         conditions.blocksTraffic(route.dialer(), route.acceptor()),
                         delayNanos,
                         getLimiter(new LimiterKey(shapedEnd, isShapedByDialer, shape.rateMbitPerSecond()))),
-                new Lane(
+                new LinkDirection(
                         conditions.blocksTraffic(route.acceptor(), route.dialer()),
                         delayNanos,
                         getLimiter(new LimiterKey(shapedEnd, !isShapedByDialer, shape.rateMbitPerSecond()))));

@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries one direction of a connection through a {@link Lane}. Confined to the connection's event loop.
+ * Carries one direction of a connection under a {@link LinkDirection}. Confined to the connection's event loop.
  *
- * <p>A blocked lane delivers neither bytes nor the end of the stream. The bytes are held and not discarded, because TCP
+ * <p>A blocked link delivers neither bytes nor the end of the stream. The bytes are held and not discarded, because TCP
  * retransmits what a dead link dropped: a connection that outlives the cut resumes without a gap.
  */
 final class Pipe {
@@ -21,22 +21,22 @@ final class Pipe {
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private final Channel source;
     private final Channel destination;
-    private Lane lane;
+    private LinkDirection direction;
     private long queuedBytes;
     private boolean isDeliveryScheduled;
 
-    Pipe(Channel source, Channel destination, Lane lane) {
+    Pipe(Channel source, Channel destination, LinkDirection direction) {
         this.source = source;
         this.destination = destination;
-        this.lane = lane;
+        this.direction = direction;
     }
 
     boolean isBlocked() {
-        return lane.isBlocked();
+        return direction.isBlocked();
     }
 
-    void setLane(Lane newLane) {
-        lane = newLane;
+    void setDirection(LinkDirection newDirection) {
+        direction = newDirection;
         deliverSegments();
     }
 
@@ -44,8 +44,9 @@ final class Pipe {
     void addBytes(ByteBuf bytes) {
         long nowNanos = System.nanoTime();
         while (bytes.isReadable()) {
-            int sizeBytes = Math.min(bytes.readableBytes(), lane.getSegmentSizeBytes());
-            segments.add(new Segment(bytes.readRetainedSlice(sizeBytes), lane.reserveArrival(sizeBytes, nowNanos)));
+            int sizeBytes = Math.min(bytes.readableBytes(), direction.getSegmentSizeBytes());
+            segments.add(
+                    new Segment(bytes.readRetainedSlice(sizeBytes), direction.reserveArrival(sizeBytes, nowNanos)));
             queuedBytes += sizeBytes;
         }
         bytes.release();
@@ -53,11 +54,11 @@ final class Pipe {
     }
 
     void addEndOfStream() {
-        segments.add(new Segment(Unpooled.EMPTY_BUFFER, System.nanoTime() + lane.delayNanos()));
+        segments.add(new Segment(Unpooled.EMPTY_BUFFER, System.nanoTime() + direction.delayNanos()));
         deliverSegments();
     }
 
-    /** Writes the segments that have arrived, and reads from the source only while the lane's window has room. */
+    /** Writes the segments that have arrived, and reads from the source only while the direction's window has room. */
     void deliverSegments() {
         for (Segment segment = pollArrivedSegment(); segment != null; segment = pollArrivedSegment()) {
             queuedBytes -= segment.bytes().readableBytes();
@@ -72,12 +73,12 @@ final class Pipe {
         } else if (!destination.isOpen()) {
             discardSegments();
         }
-        source.config().setAutoRead(queuedBytes < lane.getWindowBytes());
+        source.config().setAutoRead(queuedBytes < direction.getWindowBytes());
     }
 
     private @Nullable Segment pollArrivedSegment() {
         Segment segment = segments.peek();
-        if (segment == null || lane.isBlocked() || !destination.isActive() || !destination.isWritable()) {
+        if (segment == null || direction.isBlocked() || !destination.isActive() || !destination.isWritable()) {
             return null;
         }
         long remainingNanos = segment.arrivalNanos() - System.nanoTime();

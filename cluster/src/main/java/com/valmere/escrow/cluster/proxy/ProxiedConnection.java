@@ -21,11 +21,11 @@ final class ProxiedConnection {
     private final Pipe inbound;
     private boolean hasDialedTarget;
 
-    ProxiedConnection(Channel dialer, InetSocketAddress targetAddress, RouteListener.Lanes lanes) {
+    ProxiedConnection(Channel dialer, InetSocketAddress targetAddress, RouteListener.Directions directions) {
         this.dialer = dialer;
         this.targetAddress = targetAddress;
-        outbound = new Pipe(dialer, target, lanes.outbound());
-        inbound = new Pipe(target, dialer, lanes.inbound());
+        outbound = new Pipe(dialer, target, directions.outbound());
+        inbound = new Pipe(target, dialer, directions.inbound());
         dialer.pipeline().addLast(new EndHandler(outbound, inbound));
         target.pipeline().addLast(new EndHandler(inbound, outbound));
         dialer.closeFuture().addListener(_ -> handleDialerClose());
@@ -38,11 +38,11 @@ final class ProxiedConnection {
         dialer.closeFuture().addListener(_ -> target.closeFuture().addListener(_ -> listener.run()));
     }
 
-    void setLanes(RouteListener.Lanes lanes) {
-        setReceiveBuffer(dialer, lanes.outbound());
-        setReceiveBuffer(target, lanes.inbound());
-        outbound.setLane(lanes.outbound());
-        inbound.setLane(lanes.inbound());
+    void setDirections(RouteListener.Directions directions) {
+        setReceiveBuffer(dialer, directions.outbound());
+        setReceiveBuffer(target, directions.inbound());
+        outbound.setDirection(directions.outbound());
+        inbound.setDirection(directions.inbound());
         if (!hasDialedTarget && dialer.isOpen() && !outbound.isBlocked() && !inbound.isBlocked()) {
             hasDialedTarget = true;
             // A failed attempt closes the channel, and so reaches the dialer as the end of the stream.
@@ -51,9 +51,9 @@ final class ProxiedConnection {
     }
 
     /** Keeps the kernel from adding megabytes to the bounded buffer of a slow link. */
-    private static void setReceiveBuffer(Channel channel, Lane lane) {
-        if (lane.limiter() != null && channel.isOpen()) {
-            channel.config().setOption(ChannelOption.SO_RCVBUF, Lane.BUFFER_SIZE_BYTES);
+    private static void setReceiveBuffer(Channel channel, LinkDirection direction) {
+        if (direction.limiter() != null && channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_RCVBUF, LinkDirection.BUFFER_SIZE_BYTES);
         }
     }
 

@@ -15,22 +15,22 @@ import java.util.Set;
 /** Accepts the connections of one route. The listener and all its connections share one event loop. */
 final class RouteListener extends ChannelInitializer<Channel> {
     /** The two directions of a route; {@code outbound} leads from the dialer to the target. */
-    record Lanes(Lane outbound, Lane inbound) {}
+    record Directions(LinkDirection outbound, LinkDirection inbound) {}
 
     private final Set<ProxiedConnection> connections = new HashSet<>();
     private final InetSocketAddress targetAddress;
     private final EventLoop loop;
-    private Lanes lanes;
+    private Directions directions;
 
-    private RouteListener(int targetPort, EventLoop loop, Lanes lanes) {
+    private RouteListener(int targetPort, EventLoop loop, Directions directions) {
         this.targetAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
         this.loop = loop;
-        this.lanes = lanes;
+        this.directions = directions;
     }
 
     /** Returns once the route's port is bound. */
-    static RouteListener start(ProxyConfig.Route route, EventLoop loop, Lanes lanes) {
-        RouteListener listener = new RouteListener(route.targetPort(), loop, lanes);
+    static RouteListener start(ProxyConfig.Route route, EventLoop loop, Directions directions) {
+        RouteListener listener = new RouteListener(route.targetPort(), loop, directions);
         new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
@@ -40,19 +40,19 @@ final class RouteListener extends ChannelInitializer<Channel> {
         return listener;
     }
 
-    /** Thread-safe. The future completes when every connection uses {@code newLanes}. */
-    Future<?> setLanes(Lanes newLanes) {
+    /** Thread-safe. The future completes when every connection uses {@code newDirections}. */
+    Future<?> setDirections(Directions newDirections) {
         return loop.submit(() -> {
-            lanes = newLanes;
-            List.copyOf(connections).forEach(connection -> connection.setLanes(newLanes));
+            directions = newDirections;
+            List.copyOf(connections).forEach(connection -> connection.setDirections(newDirections));
         });
     }
 
     @Override
     protected void initChannel(Channel dialer) {
-        ProxiedConnection connection = new ProxiedConnection(dialer, targetAddress, lanes);
+        ProxiedConnection connection = new ProxiedConnection(dialer, targetAddress, directions);
         connections.add(connection);
         connection.addCloseListener(() -> connections.remove(connection));
-        connection.setLanes(lanes);
+        connection.setDirections(directions);
     }
 }

@@ -68,7 +68,7 @@ final class ActionEndpoints {
                                 () -> new Problem(404, "unknown_action", "the ledger has no external action " + id)));
     }
 
-    /** The operator vouches that the receiver did not run the action, which closes any open attempt. */
+    /** The operator asserts that the receiver did not run the action, which closes any open attempt. */
     private CompletableFuture<HttpResponse> retryAction(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
         return changeAction(

@@ -39,7 +39,7 @@ record Shards(LedgerClient client, int count) {
                         submitIfAwaited(shard, command.clone().setFencingToken(token.getLedgerIndex()), request));
     }
 
-    /** Submits a conditional write, unless the client has given up and may have sent a later one since. */
+    /** Submits a conditional write, unless the client has disconnected and may have sent a later one since. */
     CompletableFuture<CommandResult> submitIfAwaited(int shard, LedgerCommand.Builder command, HttpRequest request) {
         return request.isAbandoned()
                 ? CompletableFuture.failedFuture(

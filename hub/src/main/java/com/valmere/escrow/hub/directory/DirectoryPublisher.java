@@ -95,9 +95,9 @@ public final class DirectoryPublisher implements AllowanceListener {
             return;
         }
         if (publishedIndex >= changesFromIndex) {
-            publish(encodeChanges());
+            publishSegment(encodeChanges());
         } else if (nowMs >= rebuildTimeMs) {
-            publish(encodeAllAllowances());
+            publishSegment(encodeAllAllowances());
         }
     }
 
@@ -130,7 +130,7 @@ public final class DirectoryPublisher implements AllowanceListener {
     }
 
     /** If the segment is lost, the directory falls behind {@link #changesFromIndex}, like after any other gap. */
-    private void publish(CompletableFuture<List<Page>> segment) {
+    private void publishSegment(CompletableFuture<List<Page>> segment) {
         changes = new Long2LongOpenHashMap();
         changesFromIndex = ledger.getAppliedIndex();
         nextPublishTimeMs = context.loop().getMonotonicTimeMs() + PUBLISH_INTERVAL_MS;

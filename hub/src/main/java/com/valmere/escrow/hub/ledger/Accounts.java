@@ -72,7 +72,7 @@ final class Accounts {
         int appliedCount = 0;
         long totalPoints = 0;
         for (int row = 0; row < command.getKeysCount(); row++) {
-            Escrow account = register(command.getKeys(row));
+            Escrow account = registerKey(command.getKeys(row));
             if (account.hasFlag(Escrow.Flag.IMPORTED)) {
                 continue;
             }
@@ -81,7 +81,7 @@ final class Accounts {
             watchedKeys.touchIfNeeded(account);
             Session homeStore = sessions.find(command.getHomeStores(row));
             if (homeStore != null) {
-                grants.refill(account, homeStore);
+                grants.refillSlice(account, homeStore);
             }
             appliedCount++;
             totalPoints = Quantities.add(totalPoints, command.getPoints(row));
@@ -91,13 +91,13 @@ final class Accounts {
     }
 
     /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */
-    void decide(Intent intent, Session session) {
+    void decideIntent(Intent intent, Session session) {
         Decision.Result result;
         if (intent.getEpoch() != session.getEpoch()) {
             result = Decision.Result.RESULT_EXPIRED;
         } else if (createIfAbsent(intent)) {
             result = Decision.Result.RESULT_ACCEPTED;
-            grants.refill(table.get(intent.getKey()), session);
+            grants.refillSlice(table.get(intent.getKey()), session);
         } else {
             result = Decision.Result.RESULT_ALREADY_EXISTS;
         }
@@ -114,7 +114,7 @@ final class Accounts {
         if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
             return false;
         }
-        addBalance(register(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
         return true;
     }
 
@@ -128,7 +128,7 @@ final class Accounts {
     }
 
     /** Returns the key's row, which is created, or adopts the points that were parked. */
-    private Escrow register(long key) {
+    private Escrow registerKey(long key) {
         Escrow escrow = table.find(key);
         if (escrow == null) {
             return table.addBalance(key);

@@ -45,7 +45,7 @@ final class Adjustments {
         return waitingRemovals.keySet();
     }
 
-    CommandResult.Builder adjust(Adjustment command) {
+    CommandResult.Builder adjustItem(Adjustment command) {
         Item item = catalog.findItem(command.getSku());
         if (item == null) {
             return Results.of(Status.STATUS_NOT_FOUND);
@@ -64,7 +64,7 @@ final class Adjustments {
             setStatus(item.getKey(), adjustment, Status.STATUS_PENDING);
             advanceRemovals(item);
         }
-        watchedKeys.touch(item);
+        watchedKeys.markForReview(item);
         return Results.of(
                 Objects.requireNonNull(findRecord(item.getKey(), adjustment)).getStatus());
     }

@@ -14,7 +14,7 @@ final class AllocationPolicy {
     /** An item that is stocked by an adjustment alone may be a flash sale, so more of it stays in the pool. */
     private static final long LAUNCH_RESERVE_PER_STORE = 20;
 
-    private static final int PLENTIFUL_BUDGET_DIVISOR = 2;
+    private static final int SURPLUS_BUDGET_DIVISOR = 2;
     private static final int SCARCE_BUDGET_DIVISOR = 10;
 
     /** An item is scarce when the last minute's rate, seen in enough reports, would sell it out within this time. */
@@ -40,9 +40,9 @@ final class AllocationPolicy {
 
     private static final int MAX_STORES_PER_ACCOUNT = 4;
 
-    private enum Outlook {
+    private enum SupplyLevel {
         UNKNOWN,
-        PLENTIFUL,
+        SURPLUS,
         SCARCE
     }
 
@@ -63,8 +63,8 @@ final class AllocationPolicy {
             return 0;
         }
         long reserve = item.getImported() > 0 ? 0 : LAUNCH_RESERVE_PER_STORE;
-        long generousShare = (unitsPerStore - reserve) / PLENTIFUL_BUDGET_DIVISOR;
-        return Math.max(1, Math.max(unitsPerStore / SCARCE_BUDGET_DIVISOR, generousShare));
+        long surplusShare = (unitsPerStore - reserve) / SURPLUS_BUDGET_DIVISOR;
+        return Math.max(1, Math.max(unitsPerStore / SCARCE_BUDGET_DIVISOR, surplusShare));
     }
 
     /** Returns the slice that the store should keep for future sales. Demand for points and gift cards is unknown. */
@@ -88,7 +88,7 @@ final class AllocationPolicy {
     boolean shouldTrim(Item item) {
         return item.getBalance() < item.getTrimBalance() - item.getTrimBalance() / 10
                 && !item.hasFlag(Escrow.Flag.PINNED)
-                && (double) item.getTotalHeld() > 1.75 * (double) getBudget(item, getOutlook(item));
+                && (double) item.getTotalHeld() > 1.75 * (double) getBudget(item, getSupplyLevel(item));
     }
 
     /** Returns how much of a partitioned store's slice may be granted again, once the reclaim delay has passed. */
@@ -104,44 +104,44 @@ final class AllocationPolicy {
 
     private long getItemTarget(Item item, Session session) {
         Demand demand = item.getDemand();
-        Outlook outlook = getOutlook(item);
+        SupplyLevel supplyLevel = getSupplyLevel(item);
         int storeCount = sessions.getOpenStoreCount();
-        long budget = getBudget(item, outlook);
+        long budget = getBudget(item, supplyLevel);
         double lineQuantity = item.hasFlag(Escrow.Flag.WEIGHED) ? GRAMS_PER_LINE : 1;
         double units = demand.getUnits(session);
         double cover = units * Math.min(MAX_EXTRAPOLATION, COVER_MS / demand.getWindowMs(clock.getElapsedMs()));
-        // Until demand is known, one imagined line per store keeps the first to sell from taking the whole budget.
-        double imaginedUnits = lineQuantity * (outlook == Outlook.PLENTIFUL ? 1 : storeCount);
-        double fairShare = (double) budget * units / (demand.getTotal() + imaginedUnits);
+        // Until demand is known, a prior of one line per store keeps the first to sell from taking the whole budget.
+        double priorUnits = lineQuantity * (supplyLevel == SupplyLevel.SURPLUS ? 1 : storeCount);
+        double fairShare = (double) budget * units / (demand.getTotal() + priorUnits);
         long floor = budget < storeCount ? 0 : Math.max(1, budget / storeCount / 4);
         return Math.max(floor, (long) Math.min(cover + MARGIN_LINE_COUNT * lineQuantity, fairShare));
     }
 
-    private Outlook getOutlook(Item item) {
+    private SupplyLevel getSupplyLevel(Item item) {
         Demand demand = item.getDemand();
         long nowMs = clock.getElapsedMs();
         if (demand.getUnitsInLastMinute(nowMs) * SCARCE_HORIZON_MINUTES > (double) item.getBalance()
                 && demand.getReportsInLastMinute(nowMs) >= SCARCE_MIN_REPORT_COUNT) {
-            return Outlook.SCARCE;
+            return SupplyLevel.SCARCE;
         }
-        return demand.getWindowMs(nowMs) < MIN_WINDOW_MS ? Outlook.UNKNOWN : Outlook.PLENTIFUL;
+        return demand.getWindowMs(nowMs) < MIN_WINDOW_MS ? SupplyLevel.UNKNOWN : SupplyLevel.SURPLUS;
     }
 
     /** Returns what all slices of the item should add up to, at most. */
-    private long getBudget(Item item, Outlook outlook) {
+    private long getBudget(Item item, SupplyLevel supplyLevel) {
         long balance = Math.max(0, item.getBalance());
-        return switch (outlook) {
+        return switch (supplyLevel) {
             case SCARCE -> balance / SCARCE_BUDGET_DIVISOR;
             case UNKNOWN -> getEvenShare(item) * sessions.getOpenStoreCount();
-            case PLENTIFUL -> balance / PLENTIFUL_BUDGET_DIVISOR;
+            case SURPLUS -> balance / SURPLUS_BUDGET_DIVISOR;
         };
     }
 
     private boolean acceptsBalanceSlice(Escrow escrow, Session session) {
         boolean isStoreFull =
                 escrow.isAccount() && session.getAccountSliceCount() >= MAX_ACCOUNT_SLICES_PER_STORE / shardCount;
-        boolean isFamiliar = escrow.getCellCount() < MAX_STORES_PER_ACCOUNT || escrow.hasCell(session);
-        return isFamiliar && (!isStoreFull || escrow.getHeld(session) > 0);
+        boolean isWithinStoreLimit = escrow.getCellCount() < MAX_STORES_PER_ACCOUNT || escrow.hasCell(session);
+        return isWithinStoreLimit && (!isStoreFull || escrow.getHeld(session) > 0);
     }
 
     private long forecastSales(Escrow escrow, Session session) {

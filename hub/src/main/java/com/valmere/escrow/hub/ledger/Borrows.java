@@ -38,7 +38,7 @@ final class Borrows {
         return queues.keySet();
     }
 
-    /** Queues a borrow. One that the store already has for the key is replaced, and keeps its turn. */
+    /** Queues a borrow. One that the store already has for the key is replaced, and keeps its queue position. */
     void add(long key, Session session, long quantity) {
         add(Borrower.newBuilder()
                 .setKey(key)
@@ -49,7 +49,7 @@ final class Borrows {
     }
 
     /** Answers the borrowers of a key that it can, and recalls units for the rest. */
-    void serve(Escrow escrow, boolean mayGrant) {
+    void serveBorrowers(Escrow escrow, boolean mayGrant) {
         Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
         if (queue == null) {
             return;
@@ -94,7 +94,7 @@ final class Borrows {
         long totalQuantity = 0;
         for (Borrower borrower : ready) {
             if (borrower.getQuantity() > obtainable) {
-                deny(escrow, borrower, obtainable);
+                denyBorrow(escrow, borrower, obtainable);
             } else if (borrower.getQuantity() <= obtainable - supply.unresponsiveHeld()) {
                 // One that depends on a silent store keeps waiting, but holds up nobody.
                 servable.add(borrower);
@@ -122,7 +122,7 @@ final class Borrows {
             Session session = getSession(borrower);
             laterShortage -= shortage;
             long surplus = Math.min(policy.getTarget(escrow, session), escrow.getPool() - shortage - laterShortage);
-            grants.grant(escrow, session, shortage + Math.max(0, surplus), reclaimable);
+            grants.grantUnits(escrow, session, shortage + Math.max(0, surplus), reclaimable);
             remove(borrower);
         }
         return List.of();
@@ -148,7 +148,7 @@ final class Borrows {
         grants.recallQuantity(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
     }
 
-    private void deny(Escrow escrow, Borrower borrower, long obtainable) {
+    private void denyBorrow(Escrow escrow, Borrower borrower, long obtainable) {
         Session session = getSession(borrower);
         if (obtainable > 0 || !soldOutMarkers.markIfItem(escrow, session)) {
             session.getDirectives().addDenial(escrow.getKey(), Math.max(obtainable, escrow.getHeld(session)));

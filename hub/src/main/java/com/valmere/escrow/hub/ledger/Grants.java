@@ -62,7 +62,7 @@ final class Grants {
     }
 
     /** Grants {@code quantity}, of which up to {@code reclaimable} may come from partitioned stores' slices. */
-    void grant(Escrow escrow, Session session, long quantity, long reclaimable) {
+    void grantUnits(Escrow escrow, Session session, long quantity, long reclaimable) {
         if (quantity <= 0 || quantity > escrow.getPool() + reclaimable || !session.acceptsGrants()) {
             throw new IllegalStateException("key " + escrow.getKey() + ": cannot grant " + quantity + " to store "
                     + session.getStore() + " with pool " + escrow.getPool() + " and reclaimable " + reclaimable);
@@ -76,12 +76,12 @@ final class Grants {
     void grantFromPool(Escrow escrow, Session session, long quantity) {
         long granted = Math.min(quantity, escrow.getPool());
         if (granted > 0 && session.acceptsGrants()) {
-            grant(escrow, session, granted, 0);
+            grantUnits(escrow, session, granted, 0);
         }
     }
 
     /** Tops up the slice of a store that has just used the key, unless others wait for the pool. */
-    void refill(Escrow escrow, Session session) {
+    void refillSlice(Escrow escrow, Session session) {
         if (escrow.hasFlag(Escrow.Flag.WATCHED)
                 || escrow.hasFlag(Escrow.Flag.PARKED)
                 || escrow.hasFlag(Escrow.Flag.BLOCKED)) {
@@ -115,7 +115,7 @@ final class Grants {
     }
 
     /** Has a live store release what it holds above {@code keptQuantity}, unless a recall in flight does that. */
-    void recall(Escrow escrow, Session session, long keptQuantity) {
+    void recallSlice(Escrow escrow, Session session, long keptQuantity) {
         DirectiveQueue.Recall pendingRecall = session.getDirectives().findRecall(escrow.getKey());
         if (pendingRecall == null || pendingRecall.keptQuantity() > keptQuantity) {
             session.getDirectives().addRecall(escrow.getKey(), keptQuantity);
@@ -124,7 +124,7 @@ final class Grants {
     }
 
     /**
-     * Recalls at least {@code quantity}, from the holders furthest above their targets first. Each gives up at least
+     * Recalls at least {@code quantity}, from the holders furthest above their targets first. Each releases at least
      * half, so that a slice is recalled a logarithmic number of times.
      *
      * @return what the holders could not cover
@@ -143,7 +143,7 @@ final class Grants {
             Session holder = candidates.get(i).session();
             long held = escrow.getHeld(holder);
             long keptQuantity = Math.clamp(held - remaining, 0, held / 2);
-            recall(escrow, holder, keptQuantity);
+            recallSlice(escrow, holder, keptQuantity);
             remaining -= held - keptQuantity;
         }
         return Math.max(0, remaining);
@@ -157,7 +157,7 @@ final class Grants {
             for (Session holder : sessions.getHolders(item)) {
                 long target = policy.getTarget(item, holder);
                 if (holder.isLive() && item.getHeld(holder) > 2 * target) {
-                    recall(item, holder, target);
+                    recallSlice(item, holder, target);
                 }
             }
         }

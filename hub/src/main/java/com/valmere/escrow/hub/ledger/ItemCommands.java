@@ -88,7 +88,7 @@ record ItemCommands(
                     continue;
                 }
                 if (isRefillPass) {
-                    grants.refill(item, session);
+                    grants.refillSlice(item, session);
                     appliedCount++;
                 } else {
                     item.getDemand().setDailyRate(session, command.getUnitsPerDay(row), clock.getElapsedMs());

@@ -64,7 +64,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     }
 
     public QueryResult query(LedgerQuery query) {
-        return LedgerQueries.answer(shard, query);
+        return LedgerQueries.answerQuery(shard, query);
     }
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */

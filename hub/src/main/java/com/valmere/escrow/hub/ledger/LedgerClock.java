@@ -18,7 +18,7 @@ final class LedgerClock {
         ledgerIndex = index;
     }
 
-    void tick() {
+    void countTick() {
         tickCount++;
     }
 

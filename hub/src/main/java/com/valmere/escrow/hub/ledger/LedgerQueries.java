@@ -34,7 +34,7 @@ final class LedgerQueries {
         this.table = shard.table;
     }
 
-    static QueryResult answer(Shard shard, LedgerQuery query) {
+    static QueryResult answerQuery(Shard shard, LedgerQuery query) {
         LedgerQueries queries = new LedgerQueries(shard);
         queries.fillResult(query);
         return queries.result.setLedgerIndex(shard.clock.getLedgerIndex()).build();

@@ -135,7 +135,7 @@ record ReportMerger(
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
         sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective());
         if (isNewEpoch) {
-            sessionCommands.fence(session, lastReport.getEpoch());
+            sessionCommands.fenceSession(session, lastReport.getEpoch());
         }
 
         LongSortedSet claimedKeys = new LongAVLTreeSet();
@@ -157,11 +157,11 @@ record ReportMerger(
             if (session.hasOpenClaims()) {
                 KeySumsReader.forEach(report.getSums(), sum -> addClaimedSpending(session, sum));
             }
-            report.getIntentsList().forEach(intent -> accounts.decide(intent, session));
+            report.getIntentsList().forEach(intent -> accounts.decideIntent(intent, session));
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
-        sessions.touch(session);
+        sessions.markForReview(session);
     }
 
     /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
@@ -199,7 +199,7 @@ record ReportMerger(
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
         // A long cut touches far more accounts than items, and they can wait for their next purchase.
         if (isUsed && (!isNewEpoch || Keys.isItem(sum.key))) {
-            grants.refill(escrow, session);
+            grants.refillSlice(escrow, session);
         }
     }
 
@@ -222,7 +222,7 @@ record ReportMerger(
             session.getDirectives().addDenial(borrow.getKey(), 0);
         } else if (borrow.getQuantity() > 0) {
             borrows.add(borrow.getKey(), session, borrow.getQuantity());
-            watchedKeys.touch(escrow);
+            watchedKeys.markForReview(escrow);
         }
     }
 }

@@ -22,11 +22,11 @@ final class ReportValidator implements Consumer<KeySum> {
     /** Returns what is wrong with {@code report}, or the empty string. */
     static String findDefect(Report report, Session session, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table);
-        validator.check(report, session);
+        validator.checkReport(report, session);
         return validator.defect;
     }
 
-    private void check(Report report, Session session) {
+    private void checkReport(Report report, Session session) {
         require(report.getEndPosition() >= report.getStartPosition(), "end_position", report.getEndPosition());
         require(
                 report.getAppliedDirective() <= session.getDirectives().getLastNumber(),

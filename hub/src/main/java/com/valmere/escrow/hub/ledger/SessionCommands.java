@@ -38,7 +38,7 @@ record SessionCommands(
             for (long key : directive.getRecall().getKeysList()) {
                 Escrow escrow = table.get(key);
                 if (escrow.hasFlag(Escrow.Flag.WATCHED)) {
-                    watchedKeys.touch(escrow);
+                    watchedKeys.markForReview(escrow);
                 }
             }
             if (directive.hasRetirement()) {
@@ -48,7 +48,7 @@ record SessionCommands(
     }
 
     /** Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. */
-    void fence(Session session, long epoch) {
+    void fenceSession(Session session, long epoch) {
         session.beginEpoch(epoch);
         sessions.notifyStore(session.getStore());
         for (PendingDirective pending : session.getDirectives().cancelAll()) {
@@ -78,7 +78,7 @@ record SessionCommands(
     CommandResult.Builder expireSession(SessionEpoch command) {
         Session session = sessions.find(command.getStore());
         if (session != null && session.getEpoch() == command.getEpoch() && session.isLive()) {
-            expire(session);
+            expireSession(session);
         }
         return Results.ofOk();
     }
@@ -104,7 +104,7 @@ record SessionCommands(
             }
         }
         if (command.getIsForced() && !session.isRetired()) {
-            expire(session);
+            expireSession(session);
             dropSlices(session);
             session.finishRetirement();
         }
@@ -127,11 +127,11 @@ record SessionCommands(
         session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
         session.beginEpoch(epoch);
-        expire(session);
+        expireSession(session);
         dropSlices(session);
     }
 
-    private void expire(Session session) {
+    private void expireSession(Session session) {
         session.expire(clock.getElapsedMs());
         sessions.notifyStore(session.getStore());
         watchedKeys.touchHeldBy(session);

@@ -87,7 +87,7 @@ final class Sessions {
     }
 
     /** Has {@link #finishCommand} look at the session. */
-    void touch(Session session) {
+    void markForReview(Session session) {
         touchedStores.set(session.getStore());
     }
 

@@ -76,7 +76,7 @@ final class Settlement {
     }
 
     /** Closes the key's claims that no longer wait, recalls for the others, and lets credits repay its debt. */
-    void settle(Escrow escrow) {
+    void settleClaims(Escrow escrow) {
         List<Claim> claims = claimsByKey.getOrDefault(escrow.getKey(), List.of());
         if (claims.isEmpty() && escrow.getDebt() == 0) {
             return;
@@ -86,7 +86,7 @@ final class Settlement {
         for (Claim claim : List.copyOf(claims)) {
             claim.awaitedStores.and(liveHolderStores);
             if (!isWaiting(claim)) {
-                compensate(escrow, claim);
+                compensateClaim(escrow, claim);
                 closeClaim(escrow.getKey(), claim);
             }
         }
@@ -95,7 +95,7 @@ final class Settlement {
             // Credits repay debt only now: until here, a recovering store could still have spent them.
             escrow.setDebt(Math.clamp(-escrow.getBalance(), 0, escrow.getDebt()));
         } else if (!claims.isEmpty()) {
-            recall(escrow, liveHolders);
+            recallForDeficit(escrow, liveHolders);
         }
     }
 
@@ -104,19 +104,19 @@ final class Settlement {
     }
 
     /** Recalls from the recovering stores alone if that can clear the deficit, and else from every live store. */
-    private void recall(Escrow escrow, List<Session> liveHolders) {
+    private void recallForDeficit(Escrow escrow, List<Session> liveHolders) {
         List<Session> connectedHolders = liveHolders.stream()
                 .filter(holder -> holder.getMode() == SessionMode.SESSION_MODE_CONNECTED)
                 .toList();
         boolean mustRecallAll = isInDeficit(escrow, connectedHolders);
         for (Session holder : liveHolders) {
             if (mustRecallAll || holder.getMode() == SessionMode.SESSION_MODE_RECOVERY) {
-                grants.recall(escrow, holder, 0);
+                grants.recallSlice(escrow, holder, 0);
             }
         }
     }
 
-    private void compensate(Escrow escrow, Claim claim) {
+    private void compensateClaim(Escrow escrow, Claim claim) {
         long quantity = Math.min(claim.spent, escrow.getOverrun());
         if (quantity == 0) {
             return;
@@ -172,7 +172,7 @@ final class Settlement {
             claimsByKey.remove(key);
         }
         claim.session.addOpenClaims(-1);
-        sessions.touch(claim.session);
+        sessions.markForReview(claim.session);
     }
 
     void saveTo(LedgerImage.Builder image) {

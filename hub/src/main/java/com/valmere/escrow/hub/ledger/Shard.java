@@ -60,7 +60,7 @@ final class Shard {
 
     CommandResult apply(long index, LedgerCommand command) {
         clock.advance(index, command.getTimeMs());
-        CommandResult.Builder result = dispatch(command);
+        CommandResult.Builder result = dispatchCommand(command);
         watchedKeys.reviewTouched(this::reviewKey);
         sessions.finishCommand();
         return result.setLedgerIndex(index).build();
@@ -70,7 +70,7 @@ final class Shard {
         return !borrows.getKeys().isEmpty() || !adjustments.getWaitingKeys().isEmpty();
     }
 
-    private CommandResult.Builder dispatch(LedgerCommand command) {
+    private CommandResult.Builder dispatchCommand(LedgerCommand command) {
         return switch (command.getKindCase()) {
             case MERGE_REPORT -> reportMerger.merge(command.getMergeReport());
             case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());
@@ -86,7 +86,7 @@ final class Shard {
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
-            case ADJUST_ITEM -> adjustments.adjust(command.getAdjustItem());
+            case ADJUST_ITEM -> adjustments.adjustItem(command.getAdjustItem());
             case UPDATE_ACTION -> records.actions.updateAction(command.getUpdateAction());
             case UPDATE_SETTINGS -> {
                 settings.update(command.getUpdateSettings(), command.getFencingToken());
@@ -94,7 +94,7 @@ final class Shard {
                 yield Results.ofOk();
             }
             case TICK -> {
-                clock.tick();
+                clock.countTick();
                 borrows.getKeys().forEach(this::touchKey);
                 adjustments.getWaitingKeys().forEach(this::touchKey);
                 yield Results.ofOk();
@@ -107,11 +107,11 @@ final class Shard {
     /** Advances everything that waits on a key, and returns whether the key must stay watched. */
     private boolean reviewKey(Escrow escrow) {
         long key = escrow.getKey();
-        settlement.settle(escrow);
+        settlement.settleClaims(escrow);
         adjustments.advanceRemovals(escrow);
         boolean hasRemoval = adjustments.getWaitingKeys().contains(key);
         soldOutMarkers.liftIfObtainable(escrow);
-        borrows.serve(escrow, !hasRemoval);
+        borrows.serveBorrowers(escrow, !hasRemoval);
         return hasRemoval
                 || escrow.isOvercommitted()
                 || settlement.hasClaims(key)
@@ -120,7 +120,7 @@ final class Shard {
     }
 
     private void touchKey(long key) {
-        watchedKeys.touch(table.get(key));
+        watchedKeys.markForReview(table.get(key));
     }
 
     /** Returns all state but the table. It shares only immutable messages with this shard. */

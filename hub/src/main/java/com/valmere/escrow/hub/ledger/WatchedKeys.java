@@ -46,7 +46,7 @@ final class WatchedKeys {
     }
 
     /** Watches the key, and has the current command review it. */
-    void touch(Escrow escrow) {
+    void markForReview(Escrow escrow) {
         escrow.setFlag(Escrow.Flag.WATCHED, true);
         getSetOf(escrow.getKey()).add(escrow.getKey());
         touchedKeys.add(escrow.getKey());
@@ -55,7 +55,7 @@ final class WatchedKeys {
     /** Call after changing a key's balance or slices. */
     void touchIfNeeded(Escrow escrow) {
         if (escrow.hasFlag(Escrow.Flag.WATCHED) || escrow.getPool() < 0 || escrow.getDebt() > 0) {
-            touch(escrow);
+            markForReview(escrow);
         }
     }
 

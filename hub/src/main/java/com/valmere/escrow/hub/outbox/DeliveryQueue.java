@@ -12,37 +12,38 @@ import org.jspecify.annotations.Nullable;
 final class DeliveryQueue {
     static final int MAX_CONCURRENT_ATTEMPT_COUNT = 64;
 
-    /** A turn for one attempt. {@code failureCount} counts the attempts that this leader has made. */
-    record Turn(long actionId, int failureCount, long dueAtMs) {}
+    /** One scheduled attempt. {@code failureCount} counts the attempts that this leader has made. */
+    record Delivery(long actionId, int failureCount, long dueAtMs) {}
 
-    private final ArrayDeque<Turn> firstTurns = new ArrayDeque<>();
-    private final PriorityQueue<Turn> retryTurns =
-            new PriorityQueue<>(Comparator.comparingLong(Turn::dueAtMs).thenComparingLong(Turn::actionId));
+    private final ArrayDeque<Delivery> firstDeliveries = new ArrayDeque<>();
+    private final PriorityQueue<Delivery> retryDeliveries =
+            new PriorityQueue<>(Comparator.comparingLong(Delivery::dueAtMs).thenComparingLong(Delivery::actionId));
     private int runningCount;
     private int runningRetryCount;
 
-    void addTurn(Turn turn) {
-        (turn.failureCount() == 0 ? firstTurns : retryTurns).add(turn);
+    void addDelivery(Delivery delivery) {
+        (delivery.failureCount() == 0 ? firstDeliveries : retryDeliveries).add(delivery);
     }
 
-    /** Returns a turn that may start now. The caller must pass it to {@link #finishTurn}. */
+    /** Returns a delivery that may start now. The caller must pass it to {@link #finishDelivery}. */
     @Nullable
-    Turn startTurn(long nowMs) {
+    Delivery startDelivery(long nowMs) {
         if (runningCount == MAX_CONCURRENT_ATTEMPT_COUNT) {
             return null;
         }
-        boolean isRetryDue = !retryTurns.isEmpty() && retryTurns.element().dueAtMs() <= nowMs;
+        boolean isRetryDue =
+                !retryDeliveries.isEmpty() && retryDeliveries.element().dueAtMs() <= nowMs;
         boolean startsRetry = isRetryDue && runningRetryCount < MAX_CONCURRENT_ATTEMPT_COUNT / 2;
-        Turn turn = startsRetry ? retryTurns.remove() : firstTurns.poll();
-        if (turn != null) {
+        Delivery delivery = startsRetry ? retryDeliveries.remove() : firstDeliveries.poll();
+        if (delivery != null) {
             runningCount++;
             runningRetryCount += startsRetry ? 1 : 0;
         }
-        return turn;
+        return delivery;
     }
 
-    void finishTurn(Turn turn) {
+    void finishDelivery(Delivery delivery) {
         runningCount--;
-        runningRetryCount -= turn.failureCount() > 0 ? 1 : 0;
+        runningRetryCount -= delivery.failureCount() > 0 ? 1 : 0;
     }
 }

@@ -2,7 +2,7 @@ package com.valmere.escrow.hub.outbox;
 
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.outbox.DeliveryQueue.Turn;
+import com.valmere.escrow.hub.outbox.DeliveryQueue.Delivery;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
@@ -110,14 +110,14 @@ public final class Outbox {
 
     private void queueNewActions() {
         Collection<ExternalAction> pendingActions = ledger.getPendingActions().values();
-        // An id leaves knownActionIds at its next turn after the action ended, so equal sizes hide nothing for long.
+        // An id leaves knownActionIds when it is next due after the action ended, so equal sizes hide nothing for long.
         if (pendingActions.size() == knownActionIds.size()) {
             return;
         }
         for (ExternalAction action : pendingActions) {
             Destination destination = action.hasSupplierCharge() ? supplier : webhook;
             if (knownActionIds.add(action.getId()) && destination != null) {
-                destination.queue().addTurn(new Turn(action.getId(), 0, 0));
+                destination.queue().addDelivery(new Delivery(action.getId(), 0, 0));
             }
         }
     }
@@ -125,16 +125,16 @@ public final class Outbox {
     private void startDueAttempts(Destination destination) {
         long nowMs = context.loop().getMonotonicTimeMs();
         while (replica.isLeader()) {
-            Turn turn = destination.queue().startTurn(nowMs);
-            if (turn == null) {
+            Delivery delivery = destination.queue().startDelivery(nowMs);
+            if (delivery == null) {
                 return;
             }
-            ExternalAction action = getPendingAction(turn.actionId());
+            ExternalAction action = getPendingAction(delivery.actionId());
             if (action == null) {
-                destination.queue().finishTurn(turn);
-                knownActionIds.remove(turn.actionId());
+                destination.queue().finishDelivery(delivery);
+                knownActionIds.remove(delivery.actionId());
             } else {
-                beginAttempt(destination, action, () -> finishTurn(destination, turn));
+                beginAttempt(destination, action, () -> finishDelivery(destination, delivery));
             }
         }
     }
@@ -185,13 +185,13 @@ public final class Outbox {
                 onNotCommitted);
     }
 
-    private void finishTurn(Destination destination, Turn turn) {
-        destination.queue().finishTurn(turn);
-        if (getPendingAction(turn.actionId()) == null) {
-            knownActionIds.remove(turn.actionId());
+    private void finishDelivery(Destination destination, Delivery delivery) {
+        destination.queue().finishDelivery(delivery);
+        if (getPendingAction(delivery.actionId()) == null) {
+            knownActionIds.remove(delivery.actionId());
         } else {
-            long dueAtMs = context.loop().getMonotonicTimeMs() + getBackoffMs(turn.failureCount());
-            destination.queue().addTurn(new Turn(turn.actionId(), turn.failureCount() + 1, dueAtMs));
+            long dueAtMs = context.loop().getMonotonicTimeMs() + getBackoffMs(delivery.failureCount());
+            destination.queue().addDelivery(new Delivery(delivery.actionId(), delivery.failureCount() + 1, dueAtMs));
         }
         startDueAttempts(destination);
     }

@@ -70,7 +70,7 @@ final class ReplySender {
         }
     }
 
-    /** Sends the session's new directives or its new mode, now or when its turn comes. */
+    /** Sends the session's new directives or its new mode, now or when it reaches the head of the queue. */
     void pushUpdate(StoreLink link) {
         if (maySendNow(link)) {
             pushNow(link);

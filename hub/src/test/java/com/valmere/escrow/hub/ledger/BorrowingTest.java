@@ -88,7 +88,7 @@ class BorrowingTest {
     void aSilentHolderDoesNotBlockABorrowThatOthersCanCover() {
         long key = chain.addEvenlySplitItem(30);
         first.spend(key, 10);
-        chain.silence(second);
+        chain.dropTraffic(second);
 
         assertThat(chain.sell(first, key, 4)).isTrue();
     }
@@ -106,7 +106,7 @@ class BorrowingTest {
     @Test
     void aSliceIsReclaimedOnlyAfterTheReclaimDelay() {
         long key = chain.addEvenlySplitItem(30);
-        chain.silence(third);
+        chain.dropTraffic(third);
         chain.expireSession(third);
         chain.sell(first, key, 20);
         assertThat(chain.sell(first, key, 1)).isFalse();

@@ -67,14 +67,14 @@ class FaultyStoreTest {
     /** Returns a report that starts at the cursor, with quantities that no slice or earlier report accounts for. */
     private static Report createReport(Random random, SessionView session) {
         KeySumsBuilder sums = new KeySumsBuilder();
-        long key = draw(random, KEYS);
-        long credited = draw(random, QUANTITIES);
+        long key = drawValue(random, KEYS);
+        long credited = drawValue(random, QUANTITIES);
         sums.addCredited(key, credited);
         sums.addRetained(key, random.nextBoolean() ? credited : 0);
-        sums.addSpent(key, draw(random, QUANTITIES));
-        sums.addReleased(key, draw(random, QUANTITIES));
-        sums.addOverdraft(key, draw(random, QUANTITIES));
-        sums.addUnsold(key, draw(random, QUANTITIES));
+        sums.addSpent(key, drawValue(random, QUANTITIES));
+        sums.addReleased(key, drawValue(random, QUANTITIES));
+        sums.addOverdraft(key, drawValue(random, QUANTITIES));
+        sums.addUnsold(key, drawValue(random, QUANTITIES));
         return Report.newBuilder()
                 .setStore(session.getStore())
                 .setShard(1)
@@ -85,15 +85,16 @@ class FaultyStoreTest {
                 .setAppliedDirective(random.nextLong(session.getLastDirective() + 2))
                 .setCatalogSize(random.nextInt(3))
                 .setSums(sums.build())
-                .addBorrows(Borrow.newBuilder().setKey(draw(random, KEYS)).setQuantity(draw(random, QUANTITIES)))
+                .addBorrows(
+                        Borrow.newBuilder().setKey(drawValue(random, KEYS)).setQuantity(drawValue(random, QUANTITIES)))
                 .addIntents(Intent.newBuilder()
                         .setEpoch(session.getEpoch())
                         .setKey(KEYS[2 + random.nextInt(2)])
-                        .setAmount(draw(random, QUANTITIES)))
+                        .setAmount(drawValue(random, QUANTITIES)))
                 .build();
     }
 
-    private static long draw(Random random, long[] values) {
+    private static long drawValue(Random random, long[] values) {
         return values[random.nextInt(values.length)];
     }
 }

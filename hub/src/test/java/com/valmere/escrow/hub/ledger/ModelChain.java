@@ -130,13 +130,13 @@ final class ModelChain {
     }
 
     /** Drops the store's traffic, before either side has noticed. */
-    void silence(ModelStore store) {
+    void dropTraffic(ModelStore store) {
         cutStores.add(store);
     }
 
     /** Cuts the store off for longer than the reclaim delay. */
     void cut(ModelStore store) {
-        silence(store);
+        dropTraffic(store);
         store.expireLease();
         expireSession(store);
         allowReclaim(store);

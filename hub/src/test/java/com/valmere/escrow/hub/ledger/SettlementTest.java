@@ -21,7 +21,7 @@ class SettlementTest {
 
     @Test
     void anOverrunGetsOneCompensation() {
-        oversell(7);
+        oversellItem(7);
 
         chain.heal(third);
 
@@ -35,7 +35,7 @@ class SettlementTest {
 
     @Test
     void aReclaimedSliceThatWasNotSoldIsNoOverrun() {
-        oversell(0);
+        oversellItem(0);
 
         chain.heal(third);
 
@@ -45,7 +45,7 @@ class SettlementTest {
 
     @Test
     void salesDuringRecoveryJoinTheSameCompensation() {
-        oversell(7);
+        oversellItem(7);
         third.beginRecovery();
         chain.merge(third.createReport(Integer.MAX_VALUE));
         third.spend(key, 2);
@@ -59,7 +59,7 @@ class SettlementTest {
 
     @Test
     void aDeliveryRepaysTheDebtBeforeItCanBeSold() {
-        oversell(7);
+        oversellItem(7);
         chain.heal(third);
 
         first.credit(key, 10, true);
@@ -71,7 +71,7 @@ class SettlementTest {
 
     @Test
     void aBlockedItemIsRefundedInsteadOfBackordered() {
-        oversell(1);
+        oversellItem(1);
         chain.apply(LedgerCommand.newBuilder()
                 .setPutItem(PutItem.newBuilder().setSku("item-0").setBlocked(true)));
 
@@ -154,7 +154,7 @@ class SettlementTest {
     }
 
     /** The first store sells the whole stock while the third, cut off, sells {@code quantity} of its own slice. */
-    private void oversell(long quantity) {
+    private void oversellItem(long quantity) {
         chain.cut(third);
         assertThat(chain.sell(first, key, 30)).isTrue();
         assertThat(third.spend(key, quantity)).isTrue();

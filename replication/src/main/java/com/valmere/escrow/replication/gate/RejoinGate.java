@@ -105,7 +105,7 @@ public final class RejoinGate {
         try {
             return RaftLog.open(context.disk(), maxCacheBytes);
         } catch (CorruptLogException e) {
-            LOGGER.error("{} sets its log aside: {}", context.id(), e.getMessage());
+            LOGGER.error("{} quarantines its log: {}", context.id(), e.getMessage());
             seals.breakSeal();
             RaftLog.quarantineFiles(context.disk());
             return RaftLog.open(context.disk(), maxCacheBytes);

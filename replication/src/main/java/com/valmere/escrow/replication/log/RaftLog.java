@@ -67,7 +67,7 @@ public final class RaftLog implements Closeable {
         return log;
     }
 
-    /** Moves a corrupt log aside. It is kept, in case no peer turns out to have its entries. */
+    /** Quarantines a corrupt log. It is kept, in case no peer turns out to have its entries. */
     public static void quarantineFiles(Disk disk) throws IOException {
         Directories.moveFiles(disk.openDirectory(DIRECTORY), disk.openDirectory(QUARANTINE_DIRECTORY));
     }

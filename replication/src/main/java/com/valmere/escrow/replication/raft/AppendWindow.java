@@ -58,7 +58,7 @@ final class AppendWindow {
         }
     }
 
-    /** Gives up the appends in flight. Returns false if an earlier response has already covered this one. */
+    /** Abandons the appends in flight. Returns false if an earlier response has already covered this one. */
     boolean handleRejection(AppendResult result) {
         if (result.getFlowSequence() != NO_SEQUENCE && result.getFlowSequence() <= answeredSequence) {
             return false;

@@ -42,7 +42,7 @@ public final class Consensus {
     private static final int HEAP_ENTRY_COUNT = 4_096;
 
     private static final int REPORT_INTERVAL_SECONDS = 24 * 60 * 60;
-    /** A leader whose every recent fsync took this long, and several times a follower's, steps aside. */
+    /** A leader whose every recent fsync took this long, and several times a follower's, transfers its leadership. */
     private static final long SLOW_SYNC_TIME_MS = 8;
 
     private static final int SLOW_SYNC_FACTOR = 4;
@@ -226,7 +226,7 @@ public final class Consensus {
         } else if (isLeaderSuspected
                 && envelope.hasPreVoteRequest()
                 && envelope.getPreVoteRequest().getLastIndex() < log.getLastIndex()) {
-            // The other follower has given up on the leader, but cannot win.
+            // The other follower suspects the leader, but cannot win.
             startCampaign();
         } else if (envelope.getTerm() == log.getTerm()) {
             handleMessageOfCurrentTerm(sender, envelope);

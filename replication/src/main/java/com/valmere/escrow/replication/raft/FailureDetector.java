@@ -6,7 +6,7 @@ import com.valmere.escrow.runtime.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a follower gives up on its leader. No safety property depends on it. Confined to the event loop.
+ * Decides when a follower suspects its leader. No safety property depends on it. Confined to the event loop.
  *
  * <p>The timeout is short on a quiet machine, and grows with the delays that this node has recently seen in heartbeats
  * and in its own timers. The two followers campaign one after the other, so that they do not split the vote.

@@ -52,7 +52,7 @@ final class Blocks {
             throws IOException {
         int blockIndex = (int) (Math.min(known.getSizeBytes(), sizeBytes) / SIZE_BYTES);
         if (blockIndex < known.getBlockChecksumsCount()) {
-            // The partial block gets a new checksum, which must not bless damage to its old bytes.
+            // The partial block gets a new checksum, which must not hide damage to its old bytes.
             readBlock(file, known, blockIndex, block);
         }
         SnapshotFile.Builder description = SnapshotFile.newBuilder()

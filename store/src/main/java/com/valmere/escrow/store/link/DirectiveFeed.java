@@ -71,7 +71,7 @@ final class DirectiveFeed {
         });
     }
 
-    /** Ends the batch before a recall that follows a grant, so that the waiting sales get their turn in between. */
+    /** Ends the batch before a recall that follows a grant, so that the waiting sales are retried in between. */
     private DirectiveBatch takeBatch() {
         DirectiveBatch.Builder batch =
                 DirectiveBatch.newBuilder().setShard(shard).setEpoch(epoch);

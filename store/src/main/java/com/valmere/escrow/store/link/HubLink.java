@@ -98,8 +98,8 @@ public final class HubLink {
         this.links = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(ShardLink::new)
                 .toList();
-        this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::tick);
-        context.loop().execute(this::tick);
+        this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::handleTick);
+        context.loop().execute(this::handleTick);
     }
 
     public Borrows getBorrows() {
@@ -172,11 +172,11 @@ public final class HubLink {
         tickTimer.cancel();
     }
 
-    private void tick() {
+    private void handleTick() {
         if (!committer.isStopped()) {
             expireLeases();
             reporter.tick();
-            progress.tick();
+            progress.recordProgressIfDue();
             leaseListener.run();
         }
     }

@@ -60,7 +60,7 @@ final class ProgressRecorder {
         archivedPosition = Math.max(archivedPosition, position);
     }
 
-    void tick() {
+    void recordProgressIfDue() {
         long nowMs = loop.getMonotonicTimeMs();
         if (nowMs - sampleTimeMs >= DIRECTORY_LAG_MS) {
             sampleTimeMs = nowMs;

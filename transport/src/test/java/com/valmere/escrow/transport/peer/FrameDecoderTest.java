@@ -101,8 +101,8 @@ class FrameDecoderTest {
 
         writeFragments(encodeRandomStream(random, expected, new ArrayList<>()), random);
 
-        for (Channel lane : List.of(Channel.RAFT, Channel.ARCHIVE)) {
-            assertThat(selectChannel(messages, lane)).isEqualTo(selectChannel(expected, lane));
+        for (Channel messageChannel : List.of(Channel.RAFT, Channel.ARCHIVE)) {
+            assertThat(selectChannel(messages, messageChannel)).isEqualTo(selectChannel(expected, messageChannel));
         }
     }
 
@@ -140,9 +140,9 @@ class FrameDecoderTest {
                             ? BOUNDARY_SIZES[random.nextInt(BOUNDARY_SIZES.length)]
                             : random.nextInt(60_000)];
             random.nextBytes(payload);
-            Channel lane = random.nextBoolean() ? Channel.RAFT : Channel.ARCHIVE;
-            (lane.isBulk() ? bulkQueue : regularQueue).offer(lane, ByteString.copyFrom(payload), 0);
-            encoded.add(new Message(lane.getId(), ByteString.copyFrom(payload)));
+            Channel messageChannel = random.nextBoolean() ? Channel.RAFT : Channel.ARCHIVE;
+            (messageChannel.isBulk() ? bulkQueue : regularQueue).offer(messageChannel, ByteString.copyFrom(payload), 0);
+            encoded.add(new Message(messageChannel.getId(), ByteString.copyFrom(payload)));
         }
         ByteBuf output = Unpooled.buffer();
         FrameType.HELLO.writeHeader(output, 0, FrameType.VERSION);
@@ -156,9 +156,9 @@ class FrameDecoderTest {
         return ByteBufUtil.getBytes(output);
     }
 
-    private static List<Message> selectChannel(List<Message> all, Channel lane) {
+    private static List<Message> selectChannel(List<Message> all, Channel messageChannel) {
         return all.stream()
-                .filter(message -> message.channelId() == lane.getId())
+                .filter(message -> message.channelId() == messageChannel.getId())
                 .toList();
     }
 

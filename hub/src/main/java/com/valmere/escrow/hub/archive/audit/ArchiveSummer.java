@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 /** Sums the history of this node's stores up to an audit's cut. Started on the event loop; used once. */
 final class ArchiveSummer {
     private static final int MAX_CONCURRENT_TASKS = 3;
-    /** Keeps a task below a second, so that other users of the background threads get their turn. */
+    /** Keeps a task below a second, so that other users of the background threads are not starved. */
     private static final int MAX_EXTENTS_PER_TASK = 32;
 
     private static final long PROGRESS_TIMEOUT_MS = 4_000;

@@ -85,7 +85,7 @@ sealed interface Discrepancy {
                         continue;
                     }
                     HistoryGap gap = of(shard.getRebuilds(index), index < shard.getBookedCount());
-                    gaps.merge(List.of((long) gap.store, gap.archivedPosition), gap, HistoryGap::combine);
+                    gaps.merge(List.of((long) gap.store, gap.archivedPosition), gap, HistoryGap::combineWith);
                 }
             }
             return List.copyOf(gaps.values());
@@ -103,7 +103,7 @@ sealed interface Discrepancy {
                     Instant.ofEpochMilli(rebuild.getRecordedAtMs()).toString());
         }
 
-        private HistoryGap combine(HistoryGap other) {
+        private HistoryGap combineWith(HistoryGap other) {
             return new HistoryGap(
                     kind,
                     store,

@@ -33,7 +33,7 @@ public final class Downloader {
     private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
     /** One block is written, one is received, and the source encodes the third. */
     private static final int PIPELINE_DEPTH = 3;
-    /** Bounds the memory of a backlog at about a megabyte each. Stores take turns, a block at a time. */
+    /** Bounds the memory of a backlog at about a megabyte each. Stores are served round-robin, a block at a time. */
     private static final int MAX_BULK_TRANSFER_COUNT = 128;
     /** A smaller transfer is current traffic, which never waits for a backlog. */
     private static final long MIN_BULK_SIZE_BYTES = 64 << 10;
@@ -66,7 +66,7 @@ public final class Downloader {
 
     /** Starts or continues the download of {@code store}, if a source is ahead of this node. */
     void downloadStore(int store) {
-        pipelineByStore.computeIfAbsent(store, Pipeline::new).extend();
+        pipelineByStore.computeIfAbsent(store, Pipeline::new).extendPipeline();
     }
 
     /** Fetches one block without storing it. */
@@ -99,7 +99,7 @@ public final class Downloader {
             this.store = store;
         }
 
-        void extend() {
+        void extendPipeline() {
             Long afterPosition = stages.isEmpty()
                     ? Long.valueOf(storage.getPosition(store))
                     : stages.getLast().transfer().getLastPosition().getNow(null);
@@ -120,7 +120,7 @@ public final class Downloader {
             }
             Stage stage = new Stage(transfer, new CompletableFuture<>());
             stages.addLast(stage);
-            transfer.getLastPosition().thenRun(this::extend);
+            transfer.getLastPosition().thenRun(this::extendPipeline);
             transfer.getBlock().whenComplete((_, failure) -> {
                 if (failure == null) {
                     writeFirstBlock();
@@ -146,7 +146,7 @@ public final class Downloader {
             sources.removeSource(store, transfer.getSource());
             interrupted = transfer;
             loop.schedule(RESUME_TIMEOUT_MS, this::discardInterruptedIfIdle);
-            loop.execute(this::extend);
+            loop.execute(this::extendPipeline);
         }
 
         private void discardInterruptedIfIdle() {
@@ -172,7 +172,7 @@ public final class Downloader {
                 receivedBytes.accept(block.getBytes().size());
                 stages.removeFirst().release().complete(null);
                 writeFirstBlock();
-                extend();
+                extendPipeline();
             });
         }
 

@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions of one direction of one route. */
-record Lane(boolean isBlocked, long delayNanos, @Nullable RateLimiter limiter) {
+record LinkDirection(
+        boolean isBlocked, long delayNanos, @Nullable RateLimiter limiter) {
     /** What a connection may queue at a blocked or saturated link before its sender is stalled. */
     static final int BUFFER_SIZE_BYTES = 64 << 10;
 
@@ -28,7 +29,7 @@ record Lane(boolean isBlocked, long delayNanos, @Nullable RateLimiter limiter) {
                         limiter.getCapacityBytes(SEGMENT_DURATION_NANOS), MIN_SEGMENT_SIZE_BYTES, Integer.MAX_VALUE);
     }
 
-    /** Sends {@code sizeBytes} into the lane, and returns the time at which they leave it. */
+    /** Sends {@code sizeBytes} over the link, and returns the time at which they leave it. */
     long reserveArrival(int sizeBytes, long nowNanos) {
         return delayNanos + (limiter == null ? nowNanos : limiter.reserveTransmission(sizeBytes, nowNanos));
     }
