@@ -21,7 +21,7 @@ public final class RunbookHosts implements AutoCloseable {
     private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
     private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
     private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|\\w+\\.csv)\\b");
-    private static final Pattern NEEDS_ROOT = Pattern.compile("^(useradd|chown) |/opt/escrow|systemctl");
+    private static final Pattern NEEDS_ROOT = Pattern.compile("^(useradd|chown) |/opt/escrow(?!/bin)");
     private static final int PORTS_PER_HOST = 4;
 
     private final Path root;
@@ -96,6 +96,9 @@ public final class RunbookHosts implements AutoCloseable {
     }
 
     private CommandResult runCommand(String command, Path hostDirectory) {
+        if (command.contains("systemctl") || command.contains("/opt/escrow/bin")) {
+            throw new IllegalArgumentException("runOnHost has no replacement for this command: " + command);
+        }
         if (NEEDS_ROOT.matcher(command).find()) {
             return new CommandResult(0, "", "");
         }
