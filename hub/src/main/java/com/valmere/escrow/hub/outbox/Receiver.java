@@ -12,6 +12,9 @@ public record Receiver(URI url, long deduplicationWindowMs) {
         if (!("http".equals(url.getScheme()) || "https".equals(url.getScheme())) || url.getHost() == null) {
             throw new IllegalArgumentException("a receiver's url must be an absolute http or https URL");
         }
+        if (url.getRawUserInfo() != null) {
+            throw new IllegalArgumentException("a receiver's url must not have user:password@, which is never sent");
+        }
         if (deduplicationWindowMs < 0) {
             throw new IllegalArgumentException(
                     "deduplicationWindowMs must not be negative, got: " + deduplicationWindowMs);
