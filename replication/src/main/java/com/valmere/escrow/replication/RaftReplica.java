@@ -174,7 +174,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         updateLeadership();
     }
 
-    /** Proposes in a later task, so that the commands of one loop turn share an entry. */
+    /** Proposes in a later task, so that the commands of one loop iteration share an entry. */
     private void scheduleProposal() {
         if (!isProposalScheduled) {
             isProposalScheduled = true;

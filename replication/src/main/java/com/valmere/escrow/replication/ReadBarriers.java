@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raft's read index protocol: the leader confirms its commit index with a quorum, and the reader waits until it has
- * applied that index. No clock is trusted. The barriers of one loop turn share a round. Confined to the event loop.
+ * applied that index. No clock is trusted. The barriers of one loop iteration share a round. Confined to the event loop.
  */
 final class ReadBarriers {
     private static final class Round {

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Joins the messages that one turn of the event loop sends to a peer, without a timer's delay. It relies on Protobuf
+ * Joins the messages that one loop iteration sends to a peer, without a timer's delay. It relies on Protobuf
  * decoding concatenated messages as one whose repeated fields hold all their elements. Confined to the event loop.
  */
 final class PeerBatcher {

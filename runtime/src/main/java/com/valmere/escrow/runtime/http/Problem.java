@@ -1,5 +1,6 @@
 package com.valmere.escrow.runtime.http;
 
+import com.valmere.escrow.protocol.json.InvalidRequestException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -24,6 +25,11 @@ public final class Problem extends RuntimeException {
     /** Returns a 400 problem. {@code reason} continues a sentence that starts with the field's name. */
     public static Problem ofInvalidField(String field, String reason) {
         return new Problem(400, "invalid_field", field + " " + reason).addMember("field", field);
+    }
+
+    public static Problem ofInvalidRequest(InvalidRequestException invalid) {
+        return new Problem(invalid.getStatus(), invalid.getCode(), String.valueOf(invalid.getMessage()))
+                .addMember("field", invalid.getField());
     }
 
     /** Returns a 429 problem for a request that was not started, because of the limit that {@code reason} names. */

@@ -133,10 +133,7 @@ public final class Router implements Routes {
         private HttpResponse describeFailure(Throwable failure) {
             return switch (Futures.unwrapFailure(failure)) {
                 case Problem problem -> problem.toResponse();
-                case InvalidRequestException e ->
-                    new Problem(e.getStatus(), e.getCode(), String.valueOf(e.getMessage()))
-                            .addMember("field", e.getField())
-                            .toResponse();
+                case InvalidRequestException e -> Problem.ofInvalidRequest(e).toResponse();
                 case OverloadedException e ->
                     Problem.ofOverload(String.valueOf(e.getMessage())).toResponse();
                 case UnavailableException e ->

@@ -142,7 +142,8 @@ final class Dispatcher {
             case OverloadedException _ ->
                 closeCall(open, Responses.describeOverload("the store's log is behind"), null);
             case Problem problem -> closeCall(open, problem.toResponse(), null);
-            case InvalidRequestException invalid -> closeCall(open, Responses.describeInvalidRequest(invalid), null);
+            case InvalidRequestException invalid ->
+                closeCall(open, Problem.ofInvalidRequest(invalid).toResponse(), null);
             case UnavailableException _
             when context.loop().getMonotonicTimeMs() < open.deadlineMs -> scheduleRetry(open);
             case null, default -> closeCall(open, null, failure);

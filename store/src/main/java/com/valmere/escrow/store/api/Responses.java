@@ -3,7 +3,6 @@ package com.valmere.escrow.store.api;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.OperationType;
-import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -40,16 +39,8 @@ record Responses(int store, Catalog catalog) {
         return HttpResponse.ofJson(200, Map.of("rules", rules));
     }
 
-    static HttpResponse describeInvalidRequest(InvalidRequestException invalid) {
-        return new Problem(invalid.getStatus(), invalid.getCode(), String.valueOf(invalid.getMessage()))
-                .addMember("field", invalid.getField())
-                .toResponse();
-    }
-
     static HttpResponse describeOverload(String detail) {
-        return new Problem(429, "overloaded", detail + "; send the request again")
-                .toResponse()
-                .withHeader("Retry-After", "1");
+        return Problem.ofOverload(detail).toResponse();
     }
 
     static HttpResponse describeRejection(Result.Rejected rejection) {

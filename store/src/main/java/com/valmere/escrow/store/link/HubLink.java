@@ -175,7 +175,7 @@ public final class HubLink {
     private void handleTick() {
         if (!committer.isStopped()) {
             expireLeases();
-            reporter.tick();
+            reporter.sendDueReports();
             progress.recordProgressIfDue();
             leaseListener.run();
         }

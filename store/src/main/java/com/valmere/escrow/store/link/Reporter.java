@@ -82,7 +82,7 @@ final class Reporter {
     }
 
     /** Sends every shard a report or, where none is possible, a probe. Silent shards get one through another hub too. */
-    void tick() {
+    void sendDueReports() {
         long nowMs = context.loop().getMonotonicTimeMs();
         for (Stream stream : streams) {
             stream.isDue |= state.getSession(stream.shard).isLive();
@@ -157,8 +157,8 @@ final class Reporter {
                 isBacklogReady &= isReady;
             }
             if (isReady) {
-                List<Stream> backgroundLane = eventCount <= settings.maxRegularEventCount() ? regular : backlog;
-                (eventCount <= settings.maxInlineEventCount() ? inline : backgroundLane).add(stream);
+                List<Stream> backgroundStreams = eventCount <= settings.maxRegularEventCount() ? regular : backlog;
+                (eventCount <= settings.maxInlineEventCount() ? inline : backgroundStreams).add(stream);
             }
         }
         buildInline(inline);
@@ -174,25 +174,25 @@ final class Reporter {
         return state.getLog().getPosition() - stream.window.getNextStartPosition();
     }
 
-    private void buildInline(List<Stream> lane) {
-        if (lane.isEmpty()) {
+    private void buildInline(List<Stream> dueStreams) {
+        if (dueStreams.isEmpty()) {
             return;
         }
         try {
-            sendReports(createBuilder(lane).buildReports());
+            sendReports(createBuilder(dueStreams).buildReports());
         } catch (IOException | CorruptStateException e) {
             LOGGER.error("cannot read the event log for a report", e);
         }
     }
 
-    private void buildInBackground(List<Stream> lane) {
-        if (lane.isEmpty()) {
+    private void buildInBackground(List<Stream> dueStreams) {
+        if (dueStreams.isEmpty()) {
             return;
         }
-        ReportBuilder builder = createBuilder(lane);
-        lane.forEach(stream -> stream.isBuilding = true);
+        ReportBuilder builder = createBuilder(dueStreams);
+        dueStreams.forEach(stream -> stream.isBuilding = true);
         context.loop().runInBackground(builder::buildReports).whenComplete((reports, failure) -> {
-            lane.forEach(stream -> stream.isBuilding = false);
+            dueStreams.forEach(stream -> stream.isBuilding = false);
             if (committer.isStopped()) {
                 return;
             }
@@ -206,9 +206,9 @@ final class Reporter {
     }
 
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
-    private ReportBuilder createBuilder(List<Stream> lane) {
+    private ReportBuilder createBuilder(List<Stream> dueStreams) {
         ReportBuilder builder = summarizer.createBuilder(state);
-        for (Stream stream : lane) {
+        for (Stream stream : dueStreams) {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)
                     .setIsPartial(!session.isLive())

@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.archive.audit;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.AuditCut;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.archive.query;
 
 import com.google.protobuf.UnsafeByteOperations;
-import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;

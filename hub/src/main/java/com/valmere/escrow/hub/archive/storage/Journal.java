@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.archive.storage;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.runtime.Disk;

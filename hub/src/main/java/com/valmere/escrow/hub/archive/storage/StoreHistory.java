@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.archive.storage;
 
-import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.archive.transfer;
 
-import com.valmere.escrow.hub.archive.async.TaskQueue;
+import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
 import com.valmere.escrow.protocol.block.Block;

@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.archive.async;
+package com.valmere.escrow.hub.archive;
 
 import com.valmere.escrow.runtime.OverloadedException;
 import java.util.ArrayDeque;
