@@ -97,6 +97,11 @@ public final class StoreNode implements Node {
         return stateMachine.hasState() ? getState().getLog().getPosition() : 0;
     }
 
+    /** Thread-safe. */
+    public boolean isLeader() {
+        return replica.isLeader();
+    }
+
     /** Returns the number of events that are not known to be archived. Confined to the event loop. */
     public long getBacklogEventCount() {
         return stateMachine.hasState() ? getPosition() - getBacklogStartPosition() : 0;

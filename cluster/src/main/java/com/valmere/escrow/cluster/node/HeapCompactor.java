@@ -15,6 +15,9 @@ final class HeapCompactor implements Runnable {
     /** A heap that grows by more than this between two checks is under a load that the pause would hurt. */
     private static final long MAX_RECENT_GROWTH_BYTES = 2 << 20;
 
+    /** Bounds the memory of a node whose load never lets up. */
+    private static final long MAX_GROWTH_BYTES = 256 << 20;
+
     private final LongSupplier heapSizeBytes;
     private final Runnable fullCollection;
     private long compactedSizeBytes;
@@ -28,8 +31,9 @@ final class HeapCompactor implements Runnable {
     @Override
     public void run() {
         long sizeBytes = heapSizeBytes.getAsLong();
-        if (sizeBytes - compactedSizeBytes > Math.max(MIN_GROWTH_BYTES, compactedSizeBytes / 8)
-                && sizeBytes - previousSizeBytes < MAX_RECENT_GROWTH_BYTES) {
+        long growthBytes = sizeBytes - compactedSizeBytes;
+        boolean isQuiet = sizeBytes - previousSizeBytes < MAX_RECENT_GROWTH_BYTES;
+        if (growthBytes > (isQuiet ? Math.max(MIN_GROWTH_BYTES, compactedSizeBytes / 8) : MAX_GROWTH_BYTES)) {
             fullCollection.run();
             sizeBytes = heapSizeBytes.getAsLong();
             compactedSizeBytes = sizeBytes;

@@ -118,11 +118,12 @@ final class NodeProcess implements AutoCloseable {
         LoadMonitor monitor = new LoadMonitor(
                 store::getPosition,
                 store::getBacklogEventCount,
-                isHighLoad -> loop.runInBackground(Executors.callable(() -> sizer.setEnlarged(isHighLoad))));
+                store::isLeader,
+                level -> loop.runInBackground(Executors.callable(() -> sizer.resizeGeneration(level))));
         HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
         loop.scheduleRepeatedly(LoadMonitor.SAMPLE_INTERVAL_MS, monitor);
         loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, () -> {
-            if (!monitor.isHighLoad()) {
+            if (monitor.getLevel() == LoadMonitor.Level.NORMAL) {
                 compactor.run();
             }
         });

@@ -33,6 +33,13 @@ class HeapCompactorTest {
         assertThat(collectedSizesMib).containsExactly(230L);
     }
 
+    @Test
+    void collectsUnderALastingLoadBeforeTheHeapIsLarge() {
+        runChecks(20, 20);
+
+        assertThat(collectedSizesMib).containsExactly(270L);
+    }
+
     private void runChecks(int checkCount, long growthPerCheckMib) {
         for (int check = 0; check < checkCount; check++) {
             sizeMib += growthPerCheckMib;

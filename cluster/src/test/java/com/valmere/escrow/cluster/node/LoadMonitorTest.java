@@ -2,15 +2,18 @@ package com.valmere.escrow.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.cluster.node.LoadMonitor.Level;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LoadMonitorTest {
-    private final List<Boolean> changes = new ArrayList<>();
+    private final List<Level> changes = new ArrayList<>();
     private long position = 1_000_000;
     private long backlogEventCount;
-    private final LoadMonitor monitor = new LoadMonitor(() -> position, () -> backlogEventCount, changes::add);
+    private boolean isLeader = true;
+    private final LoadMonitor monitor =
+            new LoadMonitor(() -> position, () -> backlogEventCount, () -> isLeader, changes::add);
 
     @Test
     void aJumpOfThePositionIsNotAHighLoad() {
@@ -27,21 +30,31 @@ class LoadMonitorTest {
         addSamples(3, 0);
         addSamples(1, 30_000);
         addSamples(9, 33);
-        assertThat(changes).containsExactly(true);
+        assertThat(changes).containsExactly(Level.HIGH);
 
         addSamples(1, 33);
-        assertThat(changes).containsExactly(true, false);
+        assertThat(changes).containsExactly(Level.HIGH, Level.NORMAL);
     }
 
     @Test
-    void aLongBacklogIsAHighLoadUntilItIsArchived() {
+    void aLongBacklogIsAnElevatedLoadUntilItIsArchived() {
         backlogEventCount = 720_000;
         addSamples(100, 33);
-        assertThat(changes).containsExactly(true);
+        assertThat(changes).containsExactly(Level.ELEVATED);
 
         backlogEventCount = 1_000;
         addSamples(10, 33);
-        assertThat(changes).containsExactly(true, false);
+        assertThat(changes).containsExactly(Level.ELEVATED, Level.NORMAL);
+    }
+
+    @Test
+    void onlyTheLeaderOfABusyStoreHasAHighLoad() {
+        isLeader = false;
+        addSamples(5, 30_000);
+        isLeader = true;
+        addSamples(2, 30_000);
+
+        assertThat(changes).containsExactly(Level.ELEVATED, Level.HIGH);
     }
 
     private void addSamples(int sampleCount, long eventsPerSample) {

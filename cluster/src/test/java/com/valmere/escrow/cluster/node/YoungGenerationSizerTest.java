@@ -2,6 +2,7 @@ package com.valmere.escrow.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.cluster.node.LoadMonitor.Level;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -23,8 +24,10 @@ class YoungGenerationSizerTest {
         List<Integer> edenSizesMib =
                 process.inputReader().lines().map(Integer::valueOf).toList();
 
-        assertThat(edenSizesMib.get(0)).isGreaterThan(300);
-        assertThat(edenSizesMib.get(1)).isLessThan(8);
+        assertThat(edenSizesMib.get(0)).isBetween(70, 150);
+        assertThat(edenSizesMib.get(1)).isGreaterThan(300);
+        assertThat(edenSizesMib.get(2)).isBetween(70, 150);
+        assertThat(edenSizesMib.get(3)).isLessThan(8);
     }
 
     static final class SizedProcess {
@@ -33,8 +36,8 @@ class YoungGenerationSizerTest {
 
         public static void main(String[] arguments) {
             YoungGenerationSizer sizer = new YoungGenerationSizer();
-            for (boolean isEnlarged : List.of(true, false)) {
-                sizer.setEnlarged(isEnlarged);
+            for (Level level : List.of(Level.ELEVATED, Level.HIGH, Level.ELEVATED, Level.NORMAL)) {
+                sizer.resizeGeneration(level);
                 ManagementFactory.getMemoryPoolMXBeans().stream()
                         .filter(pool -> pool.getName().equals("Eden Space"))
                         .forEach(pool -> System.out.println(pool.getUsage().getCommitted() >> 20));
