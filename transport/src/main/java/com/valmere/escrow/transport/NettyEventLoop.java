@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +72,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.nettyLoop = group.next();
         // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
         this.backgroundPool =
-                new ForkJoinPool(maxBackgroundThreadCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+                new ForkJoinPool(maxBackgroundThreadCount, NettyEventLoop::createBackgroundThread, null, true);
         this.haltHandler = haltHandler;
     }
 
@@ -126,6 +127,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public void halt(String reason, Throwable cause) {
         haltHandler.accept(reason, cause);
+    }
+
+    /** The priority takes effect on a store node, whose JVM options map it to a nice value. */
+    private static ForkJoinWorkerThread createBackgroundThread(ForkJoinPool pool) {
+        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+        thread.setPriority(Thread.MIN_PRIORITY);
+        return thread;
     }
 
     public boolean isLoopThread() {

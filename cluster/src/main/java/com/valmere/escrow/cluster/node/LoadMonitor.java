@@ -28,7 +28,8 @@ final class LoadMonitor implements Runnable {
     /** One sample is not enough: a snapshot's installation or a catch-up makes the position jump. */
     private static final int RISE_SAMPLE_COUNT = 2;
 
-    private static final int FALL_SAMPLE_COUNT = 10;
+    /** A fall costs a pause, which should not hit the rest of a storm, or be paid again when the load returns. */
+    private static final int FALL_SAMPLE_COUNT = 120;
 
     private final LongSupplier position;
     private final LongSupplier backlogEventCount;

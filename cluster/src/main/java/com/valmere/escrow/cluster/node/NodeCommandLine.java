@@ -57,6 +57,13 @@ public final class NodeCommandLine {
             // The profiling code before it is compiled once, and with little inlining, which saves 4 MiB.
             "-XX:Tier3DelayOn=100000",
             "-XX:C1MaxInlineSize=6",
+            // On a busy machine, compilation and background work yield to the event loop. The values are nice values.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:VMThreadPriority=0",
+            "-XX:CompilerThreadPriority=12",
+            "-XX:JavaPriority1_To_OSPriority=8",
+            // That policy would warn that it may need root, which lowering a priority does not.
+            "-XX:-PrintWarnings",
             // Two JVM threads otherwise wake five times a second.
             "-XX:AsyncDeflationInterval=0",
             "-XX:ServiceThreadCleanupInterval=0");

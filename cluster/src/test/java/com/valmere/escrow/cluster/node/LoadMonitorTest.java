@@ -29,7 +29,7 @@ class LoadMonitorTest {
         addSamples(2, 30_000);
         addSamples(3, 0);
         addSamples(1, 30_000);
-        addSamples(9, 33);
+        addSamples(119, 33);
         assertThat(changes).containsExactly(Level.HIGH);
 
         addSamples(1, 33);
@@ -43,7 +43,7 @@ class LoadMonitorTest {
         assertThat(changes).containsExactly(Level.ELEVATED);
 
         backlogEventCount = 1_000;
-        addSamples(10, 33);
+        addSamples(120, 33);
         assertThat(changes).containsExactly(Level.ELEVATED, Level.NORMAL);
     }
 
