@@ -130,6 +130,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     /** The priority takes effect on a store node, whose JVM options map it to a nice value. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     private static ForkJoinWorkerThread createBackgroundThread(ForkJoinPool pool) {
         ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
         thread.setPriority(Thread.MIN_PRIORITY);
