@@ -11,6 +11,13 @@ cannot have happened and one after which it must have. Prefix sums over those ti
 mode and merged within the reclaim delay, and such spends alone must never exceed the supply. Items with an explicit
 `oversell_limit`, and slice reads during a known cut, bound the rest.
 
+**One writer per edited item.** The promise about abandoned `PUT`s starts when the client has closed the connection, and a
+shared `HttpClient` does not say when that has happened. Each `PUT` therefore has its own client, which is closed before the
+next. That gives a total order, so a read is checked with one lower and one upper index, without a search.
+
+**A backlog needs many keys, not only many sales.** A report is a per-key sum, so 120,000 sales of six items would be a
+report of six rows. Each backlog sale also earns points on one of 40,000 accounts.
+
 ## Wrong guesses
 
 - Random traffic on scarce items caused no stock overrun in any run, though thousands of sales were refused. Deliveries and

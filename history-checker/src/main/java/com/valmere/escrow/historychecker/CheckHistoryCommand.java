@@ -62,6 +62,11 @@ public final class CheckHistoryCommand {
             @Option(names = "--shards", defaultValue = "2", description = "The number of shards.") int shardCount,
             @Option(names = "--base-port", defaultValue = "28000", description = "The first port.") int basePort,
             @Option(
+                            names = "--backlog-sales",
+                            defaultValue = "0",
+                            description = "Starts with a cut in which one store accepts this many sales.")
+                    int backlogSaleCount,
+            @Option(
                             names = "--escrow",
                             defaultValue = "${sys:escrow.launcher:-escrow}",
                             description = "The product's launcher.")
@@ -74,7 +79,8 @@ public final class CheckHistoryCommand {
                 basePort,
                 load.tillsPerStore,
                 load.pauseMs,
-                Duration.ofSeconds(load.durationSeconds));
+                Duration.ofSeconds(load.durationSeconds),
+                backlogSaleCount);
         var total = new Report();
         for (long seed = load.seed; seed < load.seed + runCount; seed++) {
             Report report = run.recordAndCheck(seed, load.outputDirectory.resolve("seed-" + seed));

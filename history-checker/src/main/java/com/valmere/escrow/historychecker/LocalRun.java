@@ -29,7 +29,8 @@ public record LocalRun(
         int basePort,
         int tillsPerStore,
         long pauseMs,
-        Duration duration) {
+        Duration duration,
+        int backlogSaleCount) {
 
     /** Keeps the history in the output directory, and the chain's data and logs too if the run fails. */
     public Report recordAndCheck(long seed, Path outputDirectory) throws IOException, GeneralSecurityException {
@@ -47,7 +48,12 @@ public record LocalRun(
             var recorder = new Recorder(deployment, client, seed);
             var nemesis = new Nemesis(chain, deployment, client, seed);
             recorder.recordSetup();
-            recorder.recordLoad(tillsPerStore, pauseMs, () -> nemesis.injectFaults(duration, recorder::waitForMerge));
+            recorder.recordLoad(tillsPerStore, pauseMs, () -> {
+                if (backlogSaleCount == 0
+                        || nemesis.injectBacklog(backlogSaleCount, recorder::recordBacklog, recorder::waitForMerge)) {
+                    nemesis.injectFaults(duration, recorder::waitForMerge);
+                }
+            });
             recorder.recordFinalState();
             long auditStartUs = history.getTimeUs();
             LocalChain.CommandResult audit = chain.runAudit();

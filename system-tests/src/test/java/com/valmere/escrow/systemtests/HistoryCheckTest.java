@@ -23,7 +23,7 @@ class HistoryCheckTest {
     void chainKeepsItsPromisesThroughOneRoundOfFaults() throws Exception {
         try (PortReservation ports = PortReservation.reservePorts(1 + LocalNetwork.countPorts(2, 1))) {
             Path launcher = Distribution.getHome().resolve("bin", "escrow");
-            var run = new LocalRun(launcher, 2, 1, ports.getBasePort(), 2, 50, Duration.ZERO);
+            var run = new LocalRun(launcher, 2, 1, ports.getBasePort(), 2, 50, Duration.ZERO, 0);
 
             Report report = run.recordAndCheck(SEED, Files.createTempDirectory(Path.of("target"), "history-check-"));
 

@@ -59,7 +59,7 @@ record ArchiveChecks(History history, Report report) {
         report.checkFact(Rule.HUB_READ_IS_CURRENT, isCorrect, () -> read + " contradicts " + accepted);
     }
 
-    private static boolean matchesRow(Operation operation, JsonNode row) {
+    static boolean matchesRow(Operation operation, JsonNode row) {
         return containsFields(row, operation.getBody())
                 && containsFields(row, operation.outcome().response());
     }

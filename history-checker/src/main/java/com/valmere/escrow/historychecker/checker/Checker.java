@@ -26,6 +26,8 @@ public final class Checker {
         new HubReadChecks(history, ledger, report).checkAll();
         new BalanceChecks(history, ledger, report).checkAll();
         new SliceChecks(history, ledger, report).checkAll();
+        new FeedChecks(history, report).checkAll();
+        new ItemEditChecks(history, report).checkAll();
         countOccurrences(history, report);
         return report;
     }
@@ -54,6 +56,9 @@ public final class Checker {
         history.listEvents(Kind.WRITE).stream()
                 .filter(Event::needsRetry)
                 .forEach(_ -> report.countOccurrence("unknown outcome"));
+        history.listEvents(Kind.ITEM_EDIT)
+                .forEach(edit ->
+                        report.countOccurrence(edit.isSuccess() ? "item edit: answered" : "item edit: unknown"));
         for (Operation operation : history.listOperations()) {
             if (operation.isAccepted()) {
                 report.countOccurrence(

@@ -11,6 +11,11 @@ record Key(Type type, String name) {
         GIFT_CARD
     }
 
+    /** Returns the item of a path that starts with {@code /v1/items/SKU}. */
+    static Key parseItemPath(String path) {
+        return new Key(Type.ITEM, path.split("/", -1)[3]);
+    }
+
     /** Returns the key that the object's sku, account or code names. */
     static Key parse(JsonNode object) {
         if (object.hasNonNull("sku")) {

@@ -79,7 +79,7 @@ final class Ledger {
             long quantity = Json.getLong(outcome.request(), "quantity");
             EffectType type = quantity > 0 ? EffectType.CREDIT : EffectType.UNBOUNDED_DEBIT;
             addEffect(
-                    new Key(Key.Type.ITEM, outcome.subject().split("/", -1)[3]),
+                    Key.parseItemPath(outcome.subject()),
                     new Effect(
                             type,
                             0,

@@ -34,7 +34,13 @@ record OutcomeChecks(History history, Report report) {
         checkStatuses(Kind.WRITE, 201, 202, 409, 422);
         checkStatuses(Kind.ADJUSTMENT, 201, 409);
         Stream.of(Kind.OUTCOME_READ, Kind.HUB_OPERATION_READ).forEach(kind -> checkStatuses(kind, 200, 404));
-        Stream.of(Kind.TILL_READ, Kind.SLICE_READ, Kind.HUB_BALANCE_READ, Kind.HUB_PROGRESS_READ)
+        Stream.of(
+                        Kind.TILL_READ,
+                        Kind.SLICE_READ,
+                        Kind.HUB_BALANCE_READ,
+                        Kind.HUB_PROGRESS_READ,
+                        Kind.FEED_READ,
+                        Kind.ITEM_EDIT)
                 .forEach(kind -> checkStatuses(kind, 200));
     }
 
@@ -72,7 +78,7 @@ record OutcomeChecks(History history, Report report) {
         }
     }
 
-    /** {@link ReversalChecks} and {@link UniquenessChecks} check the causes that depend on other operations. */
+    /** The other checks cover the causes that depend on other operations. */
     private static boolean isRefusalPlausible(Operation refusal) {
         var response = refusal.outcome().response();
         return switch (refusal.getCode()) {
@@ -85,7 +91,7 @@ record OutcomeChecks(History history, Report report) {
             case "insufficient_funds" -> refusal.getBody().has("gift_card");
             case "blocked_while_partitioned" -> UniquenessChecks.isBlockedWhileCutOff(refusal);
             case "already_exists" -> refusal.isIn("accounts");
-            case "voided" -> refusal.isIn("sales");
+            case "voided", "item_blocked" -> refusal.isIn("sales");
             case "already_voided", "exceeds_original" -> refusal.getBody().has("original");
             default -> false;
         };

@@ -33,6 +33,11 @@ public enum Rule {
     AUDIT_PASSES("balances"),
     GIFT_CARD_IS_NOT_OVERSPENT("gift cards"),
     GIFT_CARD_BALANCE_MATCHES_HISTORY("gift cards"),
+    FEED_HAS_ENTRY_ONCE("feed"),
+    FEED_IS_ORDERED("feed"),
+    FEED_IS_CURRENT("feed"),
+    LATER_EDIT_WINS("item edits"),
+    CONNECTED_STORE_OBEYS_BLOCK("item edits"),
     STATUS_IS_DOCUMENTED("general"),
     NODE_DOES_NOT_EXIT("general"),
     HISTORY_IS_COMPLETE("general");

@@ -29,12 +29,16 @@ public record Event(
         SETUP,
         WRITE,
         ADJUSTMENT,
+        /** A PUT of an item. Its connection was closed before the item's next PUT was sent. */
+        ITEM_EDIT,
         OUTCOME_READ,
         TILL_READ,
         SLICE_READ,
         HUB_BALANCE_READ,
         HUB_PROGRESS_READ,
         HUB_OPERATION_READ,
+        /** A page of the one feed consumer, which continues from the cursor of each page that it receives. */
+        FEED_READ,
         /** A request that the supplier received. It executed the charge unless the status is 503. */
         SUPPLIER_REQUEST,
         FAULT,

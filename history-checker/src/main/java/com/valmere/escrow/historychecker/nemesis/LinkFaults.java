@@ -67,6 +67,14 @@ final class LinkFaults {
         };
     }
 
+    /** Cuts the store off while {@code duringCut} runs, and returns a description of the target. */
+    String cutStore(int store, Runnable duringCut) {
+        String target = "--stores " + store;
+        holdCut(target, List.of(store), duringCut);
+        chain.runClusterCommand("heal " + target);
+        return target;
+    }
+
     private String flapLinks(String target, List<Integer> isolatedStores) {
         for (int index = 0; index < CUT_COUNT; index++) {
             Tasks.sleepMs(random.nextInt(2000));
@@ -77,7 +85,7 @@ final class LinkFaults {
 
     /** A command takes longer to start than a merge takes, so the next cut starts while the heal still runs. */
     private String interruptMerge(String target, List<Integer> isolatedStores) {
-        holdCut(target, isolatedStores, RECLAIM_CUT_MS);
+        holdCut(target, isolatedStores, () -> Tasks.sleepMs(RECLAIM_CUT_MS));
         for (int index = 0; index < CUT_COUNT; index++) {
             int delayMs = random.nextInt(100, 600 * (index + 1));
             Tasks.runConcurrently(List.<Runnable>of(() -> chain.runClusterCommand("heal " + target), () -> {
@@ -91,15 +99,15 @@ final class LinkFaults {
     }
 
     private String cutLinks(String target, String options, List<Integer> isolatedStores, int durationMs) {
-        holdCut(target + options, isolatedStores, durationMs);
+        holdCut(target + options, isolatedStores, () -> Tasks.sleepMs(durationMs));
         chain.runClusterCommand("heal " + target);
         return target + options;
     }
 
-    private void holdCut(String arguments, List<Integer> isolatedStores, int durationMs) {
+    private void holdCut(String arguments, List<Integer> isolatedStores, Runnable duringCut) {
         chain.runClusterCommand("cut " + arguments);
         long startUs = history.getTimeUs();
-        Tasks.sleepMs(durationMs);
+        duringCut.run();
         isolatedStores.forEach(
                 store -> history.appendInterval(Kind.CUT, startUs, store, arguments, 0, Json.createObject()));
     }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
  */
 public final class Nemesis {
     private static final int STORE_FAULT_COUNT = 2;
+    private static final int BACKLOG_PHASE_COUNT = 3;
+    private static final int MAX_DELAY_AFTER_HEAL_MS = 2500;
 
     private final LocalChain chain;
     private final Deployment deployment;
@@ -49,6 +52,36 @@ public final class Nemesis {
             Tasks.sleepMs(3000);
             Tasks.runConcurrently(planRound());
         } while (waitForNodes() && waitForMerge.getAsBoolean() && history.getTimeUs() < endUs);
+    }
+
+    /**
+     * Cuts one store off while it accepts {@code saleCount} sales and has three node faults. Just after the heal, it kills
+     * the leaders of the store and of a shard. Returns whether the chain recovered.
+     *
+     * @param sendSales takes a store and a count, and returns when the store has accepted that many sales
+     */
+    public boolean injectBacklog(int saleCount, BiConsumer<Integer, Integer> sendSales, BooleanSupplier waitForMerge) {
+        int store = Tasks.pickElement(random, deployment.listStores());
+        Runnable duringCut = () -> {
+            for (int phase = 0; phase < BACKLOG_PHASE_COUNT; phase++) {
+                NodeFaults.Fault fault = switch (phase) {
+                    case 0 -> NodeFaults.Fault.KILL_LEADER;
+                    case 1 -> NodeFaults.Fault.KILL_GROUP;
+                    default -> drawFault(storeFaults, NodeFaults.Fault.values());
+                };
+                Tasks.runConcurrently(List.of(
+                        planNodeFault(store, fault),
+                        () -> sendSales.accept(store, Math.ceilDiv(saleCount, BACKLOG_PHASE_COUNT))));
+                waitForNodes();
+            }
+        };
+        var injector = new LinkFaults(chain, history, deployment.listStores(), random.nextLong());
+        planFault("link CUT_WITH_BACKLOG", 0, () -> injector.cutStore(store, duringCut))
+                .run();
+        Tasks.runConcurrently(List.of(
+                planNodeFault(store, NodeFaults.Fault.KILL_LEADER, MAX_DELAY_AFTER_HEAL_MS),
+                planNodeFault(0, NodeFaults.Fault.KILL_LEADER, MAX_DELAY_AFTER_HEAL_MS)));
+        return waitForNodes() && waitForMerge.getAsBoolean();
     }
 
     private List<Runnable> planRound() {
@@ -81,9 +114,13 @@ public final class Nemesis {
     }
 
     private Runnable planNodeFault(int store, NodeFaults.Fault fault) {
+        return planNodeFault(store, fault, fault.needsHubLinks() ? 1000 : 15_000);
+    }
+
+    private Runnable planNodeFault(int store, NodeFaults.Fault fault, int maxDelayMs) {
         Node member = Tasks.pickElement(random, deployment.listNodes(store));
         var injector = new NodeFaults(chain, deployment, client, member, random.nextLong());
-        int delayMs = random.nextInt(fault.needsHubLinks() ? 1000 : 15_000);
+        int delayMs = random.nextInt(maxDelayMs);
         return planFault((store == 0 ? "hub " : "store ") + fault, delayMs, () -> injector.injectFault(fault));
     }
 

@@ -27,7 +27,9 @@ record Catalog(String runId) {
         /** Scarce, with the default oversell limit. */
         SCARCE(3, 60),
         /** Scarce, and the only class that gets negative adjustments. */
-        ADJUSTED(2, 60);
+        ADJUSTED(2, 60),
+        /** Renamed, blocked and unblocked all the time. */
+        EDITED(2, 100_000_000);
 
         private final int itemCount;
         private final long initialStock;
@@ -74,6 +76,11 @@ record Catalog(String runId) {
     /** Returns an account that is never created, so that its points are parked. */
     String getUnknownAccount() {
         return runId + "3";
+    }
+
+    /** Returns one of many such accounts, so that a backlog has many keys. */
+    String getUnknownAccount(int index) {
+        return getUnknownAccount() + index;
     }
 
     /** Returns each item's import row, with the properties that the checker needs. */

@@ -4,6 +4,7 @@ import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.HistoryFile;
 import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.recorder.Catalog.ItemClass;
 import com.valmere.escrow.historychecker.recorder.Deployment.Node;
 import com.valmere.escrow.historychecker.recorder.Workload.Write;
 import java.time.Instant;
@@ -15,6 +16,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Recorder {
     private static final int FINAL_REPLAY_COUNT = 500;
     private static final int RESOLVER_COUNT = 16;
+    private static final int BACKLOG_TILL_COUNT = 48;
 
     private final Deployment deployment;
     private final RecordingClient client;
@@ -30,6 +33,8 @@ public final class Recorder {
     private final Catalog catalog;
     private final Workload workload;
     private final StateReader stateReader;
+    private final FeedConsumer feedConsumer;
+    private final AtomicInteger lastBacklogTillIndex = new AtomicInteger(1000);
     private final long seed;
     private final Random random;
 
@@ -42,6 +47,7 @@ public final class Recorder {
         catalog = new Catalog(Long.toString(Instant.now().getEpochSecond()));
         workload = new Workload(deployment, client, catalog);
         stateReader = new StateReader(workload);
+        feedConsumer = new FeedConsumer(workload, seed);
     }
 
     public void recordSetup() {
@@ -103,6 +109,10 @@ public final class Recorder {
         for (Node node : deployment.listNodes(0)) {
             tasks.add(createLoop(isRunning, pauseMs + 50, () -> operator.readHub(node)));
         }
+        tasks.add(createLoop(isRunning, pauseMs + 50, feedConsumer::readPage));
+        for (String sku : catalog.listSkus(ItemClass.EDITED)) {
+            tasks.add(createLoop(isRunning, 10 * pauseMs, new ItemEditor(workload, sku, random.nextLong())::editItem));
+        }
         tasks.add(() -> {
             try {
                 faults.run();
@@ -120,6 +130,19 @@ public final class Recorder {
                 Tasks.sleepMs(pauseMs);
             }
         };
+    }
+
+    /** Sells without pauses until the store has accepted at least {@code saleCount} more sales. */
+    public void recordBacklog(int store, int saleCount) {
+        Tasks.runConcurrently(Collections.<Runnable>nCopies(BACKLOG_TILL_COUNT, () -> {
+            var till = new Till(workload, store, lastBacklogTillIndex.incrementAndGet(), random.nextLong());
+            for (int index = 0; index < Math.ceilDiv(saleCount, BACKLOG_TILL_COUNT); index++) {
+                if (!Tasks.waitUntil(RecordingClient.RECOVERY_TIMEOUT, till::sendBacklogSale)) {
+                    throw new IllegalStateException(
+                            "store " + store + " accepted no backlog sale in the recovery timeout");
+                }
+            }
+        }));
     }
 
     /** Waits until every hub shows every store as connected, with all that it has acknowledged so far. */
@@ -148,6 +171,7 @@ public final class Recorder {
         resendWrites();
         waitForMerge();
         client.recordWait("claims, external actions and directives are settled", this::isSettled);
+        client.recordWait("the feed has ended, with no lagging store", feedConsumer::readPage);
         for (Node hub : deployment.listHubs()) {
             history.appendInterval(
                     Kind.FINAL_HUB_STATE, history.getTimeUs(), 0, hub.id(), 200, stateReader.readHubState(hub));

@@ -27,11 +27,17 @@ public final class RecordingClient implements AutoCloseable {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(15);
 
     private final HttpClient httpClient;
+    private final SSLContext sslContext;
     private final HistoryFile history;
 
     public RecordingClient(HistoryFile history, SSLContext sslContext) {
         this.history = history;
-        httpClient = HttpClient.newBuilder()
+        this.sslContext = sslContext;
+        httpClient = createHttpClient();
+    }
+
+    private HttpClient createHttpClient() {
+        return HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(Duration.ofSeconds(2))
@@ -45,11 +51,19 @@ public final class RecordingClient implements AutoCloseable {
 
     /** Records a GET. The context describes the request to the checker, and is not sent. */
     Event recordGet(Kind kind, Node node, String path, JsonNode context) {
-        return history.append(send(kind, node, "GET", path, context, REQUEST_TIMEOUT));
+        return history.append(send(httpClient, kind, node, "GET", path, context, REQUEST_TIMEOUT));
     }
 
     Event recordPost(Kind kind, Node node, String path, JsonNode body) {
-        return history.append(send(kind, node, "POST", path, body, REQUEST_TIMEOUT));
+        return history.append(send(httpClient, kind, node, "POST", path, body, REQUEST_TIMEOUT));
+    }
+
+    /** Records a PUT on a connection of its own, which is closed when this returns. */
+    void recordPut(Kind kind, Node node, String path, JsonNode body, Duration timeout) {
+        try (HttpClient sender = createHttpClient()) {
+            history.append(send(sender, kind, node, "PUT", path, body, timeout));
+            sender.shutdownNow();
+        }
     }
 
     /** Sends a GET without recording it. */
@@ -59,7 +73,7 @@ public final class RecordingClient implements AutoCloseable {
 
     /** Sends a request without recording it. */
     Event sendRequest(Node node, String method, String path, JsonNode body) {
-        return send(Kind.SETUP, node, method, path, body, QUERY_TIMEOUT);
+        return send(httpClient, Kind.SETUP, node, method, path, body, QUERY_TIMEOUT);
     }
 
     /** Repeats a request while its outcome is unknown, up to the recovery timeout, and returns the last attempt. */
@@ -81,7 +95,8 @@ public final class RecordingClient implements AutoCloseable {
         return isMet;
     }
 
-    private Event send(Kind kind, Node node, String method, String path, JsonNode body, Duration timeout) {
+    private Event send(
+            HttpClient sender, Kind kind, Node node, String method, String path, JsonNode body, Duration timeout) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.url() + path))
                 .timeout(timeout)
                 .header("Authorization", "Bearer " + node.token());
@@ -98,8 +113,7 @@ public final class RecordingClient implements AutoCloseable {
         JsonNode responseBody;
         try {
             // The request's own timeout ends at the response headers, and a node can pause after them.
-            HttpResponse<String> response = httpClient
-                    .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+            HttpResponse<String> response = sender.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                     .orTimeout(timeout.toSeconds() + 1, TimeUnit.SECONDS)
                     .join();
             status = response.statusCode();

@@ -13,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** A till that sends random operations, with duplicates, conflicts and retries. One thread drives it. */
 final class Till {
     private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final int BACKLOG_ACCOUNT_COUNT = 40_000;
     private static final long SIGNUP_INTERVAL_US = 500_000;
 
     private final Workload workload;
@@ -50,6 +51,15 @@ final class Till {
             }
             default -> sendWithRetries(write);
         }
+    }
+
+    /** Sends a sale that a cut-off store's slices cover, once, and returns whether it was accepted. */
+    boolean sendBacklogSale() {
+        ObjectNode body = Json.createObject()
+                .put("account", catalog.getUnknownAccount(random.nextInt(BACKLOG_ACCOUNT_COUNT)))
+                .put("earn_points", random.nextLong(1, 30));
+        addLine(body.putArray("lines"), catalog.listSkus(ItemClass.PLENTIFUL, ItemClass.MONOTONIC));
+        return workload.sendWrite(createWrite("sales", body), random).isSuccess();
     }
 
     private void sendConcurrently(Write... writes) {

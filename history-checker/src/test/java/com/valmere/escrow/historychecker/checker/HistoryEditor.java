@@ -55,6 +55,23 @@ final class HistoryEditor {
                 getHubList(field).valueStream().filter(condition).findFirst().orElseThrow();
     }
 
+    /** Returns the entries of the first feed page that has a matching entry. */
+    ArrayNode findFeedPage(Predicate<JsonNode> condition) {
+        return original.listSuccesses(Kind.FEED_READ).stream()
+                .map(page -> (ArrayNode) page.response().get("entries"))
+                .filter(entries -> entries.valueStream().anyMatch(condition))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    List<ObjectNode> listFeedEntries(String type) {
+        return original.listSuccesses(Kind.FEED_READ).stream()
+                .flatMap(page -> Json.getList(page.response(), "entries").stream())
+                .filter(entry -> Json.getText(entry, "type").equals(type))
+                .map(ObjectNode.class::cast)
+                .toList();
+    }
+
     void replaceStatus(Event event, int status) {
         events.set(events.indexOf(event), copyEvent(event, event.startUs(), status, event.replayed()));
     }

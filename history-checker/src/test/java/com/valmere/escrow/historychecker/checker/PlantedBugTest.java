@@ -7,13 +7,17 @@ import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Each bug is an edit of a passing history, and must violate the rule that exists for it. */
@@ -54,6 +58,8 @@ class PlantedBugTest {
                         listSpendBugs(),
                         listExactlyOnceBugs(),
                         listHubBugs(),
+                        listFeedBugs(),
+                        listItemEditBugs(),
                         listRunBugs())
                 .flatMap(List::stream);
     }
@@ -296,6 +302,83 @@ class PlantedBugTest {
                         "an excess return is not listed",
                         Rule.EXCESS_RETURN_IS_LISTED,
                         editor -> editor.getHubList("discrepancies").removeAll()));
+    }
+
+    private static List<Bug> listFeedBugs() {
+        List<Bug> bugs = new ArrayList<>();
+        for (String type : List.of("operation", "adjustment", "compensation")) {
+            Predicate<JsonNode> hasType = entry -> Json.getText(entry, "type").equals(type);
+            bugs.add(new Bug(
+                    "the feed skips entries of type " + type,
+                    Rule.FEED_HAS_ENTRY_ONCE,
+                    editor -> editor.findFeedPage(hasType).removeIf(hasType)));
+            bugs.add(new Bug(
+                    "the feed repeats an entry of type " + type + " under a new id",
+                    Rule.FEED_HAS_ENTRY_ONCE,
+                    editor -> {
+                        ObjectNode copy =
+                                editor.listFeedEntries(type).getFirst().deepCopy();
+                        editor.findFeedPage(hasType).add(copy.put("id", "another"));
+                    }));
+        }
+        for (String type : List.of("operation", "adjustment")) {
+            bugs.add(new Bug("the feed reverses entries of type " + type, Rule.FEED_IS_ORDERED, editor -> {
+                List<ObjectNode> entries = editor.listFeedEntries(type);
+                List<JsonNode> reversed = entries.stream()
+                        .map(entry -> entry.get("data"))
+                        .toList()
+                        .reversed();
+                IntStream.range(0, entries.size())
+                        .forEach(index -> entries.get(index).set("data", reversed.get(index)));
+            }));
+            bugs.add(new Bug("a last page omits entries of type " + type, Rule.FEED_IS_CURRENT, editor -> {
+                Predicate<JsonNode> hasType =
+                        entry -> Json.getText(entry, "type").equals(type);
+                ArrayNode page = editor.findFeedPage(hasType);
+                Event lastRead = editor.findLastEvent(Kind.FEED_READ);
+                ((ObjectNode) editor.addCopy(lastRead, lastRead.endUs(), 200, false)
+                                .response())
+                        .putArray("entries")
+                        .addAll(page.valueStream().filter(hasType).toList());
+                page.removeIf(hasType);
+            }));
+        }
+        return bugs;
+    }
+
+    private static List<Bug> listItemEditBugs() {
+        return List.of(
+                new Bug("an abandoned rename overwrites a later one", Rule.LATER_EDIT_WINS, editor -> {
+                    Event abandoned = editor.original.listEvents(Kind.ITEM_EDIT).stream()
+                            .filter(edit -> edit.needsRetry() && edit.request().has("name"))
+                            .findFirst()
+                            .orElseThrow();
+                    Event read = editor.findLastEvent(
+                            Kind.HUB_BALANCE_READ,
+                            event -> event.isSuccess() && event.subject().equals(abandoned.subject()));
+                    ((ObjectNode) read.response())
+                            .set("name", abandoned.request().get("name"));
+                }),
+                new Bug("an abandoned unblock undoes a block", Rule.LATER_EDIT_WINS, editor -> {
+                    Event block = editor.findLastEvent(
+                            Kind.ITEM_EDIT,
+                            edit -> edit.isSuccess()
+                                    && edit.request().get("blocked").asBoolean());
+                    ((ObjectNode) block.response()).put("blocked", false);
+                }),
+                new Bug(
+                        "a connected store sells a blocked item",
+                        Rule.CONNECTED_STORE_OBEYS_BLOCK,
+                        editor -> editor.original.listOperations().stream()
+                                .filter(sale -> sale.getCode().equals("item_blocked"))
+                                .forEach(sale -> {
+                                    ((ObjectNode) sale.outcome().response()).remove("code");
+                                    editor.replaceStatus(sale.outcome(), 201);
+                                })),
+                new Bug(
+                        "a store refuses an item that was never blocked",
+                        Rule.REFUSAL_HAS_CAUSE,
+                        editor -> editor.events.removeIf(event -> event.kind() == Kind.ITEM_EDIT)));
     }
 
     private static List<Bug> listRunBugs() {
