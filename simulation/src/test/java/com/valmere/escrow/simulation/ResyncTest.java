@@ -99,10 +99,11 @@ class ResyncTest extends ChainFixture {
 
     @Test
     void storesForgetTheAllowancesOfTheLostLedger() throws IOException {
-        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 400))));
+        // Takes every shard's Raft index beyond what the restored ledger reaches in this test.
         for (int i = 0; i < 200; i++) {
-            adjustItem("key-" + i);
+            callHub("PUT", "/v1/settings", Map.of());
         }
+        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 400))));
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isPositive();
         restoreHubs();

@@ -4,6 +4,7 @@ import static com.valmere.escrow.transport.TestLoop.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Router;
 import com.valmere.escrow.runtime.http.Routes.Access;
@@ -46,6 +47,7 @@ class HttpServerTest {
 
     private final TestLoop testLoop = new TestLoop();
     private final List<CompletableFuture<HttpResponse>> deferredResponses = new CopyOnWriteArrayList<>();
+    private final List<HttpRequest> deferredRequests = new CopyOnWriteArrayList<>();
     private final List<RawHttpClient> clients = new ArrayList<>();
     private final AtomicInteger largeResponseCount = new AtomicInteger();
     private Address address;
@@ -127,6 +129,18 @@ class HttpServerTest {
         assertThat(connect().send("HEAD /TILL HTTP/1.0\n\n").readUntilClosed())
                 .containsIgnoringCase("allow: POST")
                 .endsWith("\r\n\r\n");
+    }
+
+    @Test
+    void requestIsAbandonedOnceItsClientCloses() throws Exception {
+        startServer(LIMITS, false);
+        RawHttpClient client = connect().send(DEFERRED_REQUEST);
+        waitUntil(() -> !deferredRequests.isEmpty());
+        assertThat(deferredRequests.getFirst().isAbandoned()).isFalse();
+
+        client.close();
+
+        waitUntil(deferredRequests.getFirst()::isAbandoned);
     }
 
     @Test
@@ -261,7 +275,8 @@ class HttpServerTest {
                     request -> CompletableFuture.completedFuture(
                             new HttpResponse(200, "text/plain", request.getBody(), Map.of())));
         }
-        router.add("POST", "/deferred", Access.TILL, _ -> {
+        router.add("POST", "/deferred", Access.TILL, request -> {
+            deferredRequests.add(request);
             deferredResponses.add(new CompletableFuture<>());
             return deferredResponses.getLast();
         });
