@@ -37,7 +37,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests are too short to repay the optimizing compiler. bin/simulate turns it on. -->
-    <test.jvm.options>-XX:+UseParallelGC -XX:TieredStopAtLevel=1</test.jvm.options>
+    <test.jvm.options>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:TieredStopAtLevel=1</test.jvm.options>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
   </properties>

@@ -9,6 +9,11 @@
   <artifactId>escrow-system-tests</artifactId>
   <description>Tests on real processes: promises, faults and the history checker.</description>
 
+  <properties>
+    <!-- A test's process lives for seconds, so it compiles fewer methods, and without the optimizing compiler. -->
+    <process.jvm.options>-XX:TieredStopAtLevel=1 -XX:C1MaxInlineSize=8 -XX:CompileThresholdScaling=2</process.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
@@ -50,10 +55,10 @@
           <systemPropertyVariables>
             <escrow.version>${project.version}</escrow.version>
           </systemPropertyVariables>
-          <!-- A test's node lives for seconds, and never repays the optimizing compiler. -->
           <environmentVariables>
-            <ESCROW_HUB_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</ESCROW_HUB_JAVA_OPTIONS>
-            <ESCROW_STORE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</ESCROW_STORE_JAVA_OPTIONS>
+            <ESCROW_JAVA_OPTIONS>${process.jvm.options}</ESCROW_JAVA_OPTIONS>
+            <ESCROW_HUB_JAVA_OPTIONS>${process.jvm.options}</ESCROW_HUB_JAVA_OPTIONS>
+            <ESCROW_STORE_JAVA_OPTIONS>${process.jvm.options}</ESCROW_STORE_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

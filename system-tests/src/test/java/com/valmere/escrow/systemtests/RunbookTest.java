@@ -13,6 +13,7 @@ import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;
 import com.valmere.escrow.systemtests.harness.RunbookHosts;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
+import com.valmere.escrow.systemtests.harness.StartsChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@StartsChain
 class RunbookTest {
     private static final List<String> HUB_HOSTS = List.of("hub1", "hub2", "hub3");
     private static final List<String> STORE_1_HOSTS = List.of("s1a", "s1b", "s1c");

@@ -4,19 +4,27 @@ import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Marks a test that starts nodes without a {@link TestChain}, so that it counts towards the {@link ChainLimit}. */
-@Target(ElementType.METHOD)
+/** Marks a test or a class that starts nodes without a {@link TestChain}, for the {@link ChainLimit}. */
+@Target({ElementType.METHOD, ElementType.TYPE})
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(StartsChain.PermitExtension.class)
 public @interface StartsChain {
-    final class PermitExtension implements BeforeEachCallback {
+    final class PermitExtension implements BeforeAllCallback, BeforeEachCallback {
+        @Override
+        public void beforeAll(ExtensionContext context) {
+            ChainLimit.DEDICATED.acquirePermit(context);
+        }
+
         @Override
         public void beforeEach(ExtensionContext context) {
-            ChainLimit.DEDICATED.acquirePermit(context);
+            if (!context.getRequiredTestClass().isAnnotationPresent(StartsChain.class)) {
+                ChainLimit.DEDICATED.acquirePermit(context);
+            }
         }
     }
 }
