@@ -1,0 +1,74 @@
+# The test command on two cores
+
+The goal is 10 minutes on two cores. The first complete run there took 24:04, and a run on a small VM failed with
+"port already in use".
+
+**Method.** `taskset` on two cores of a shared 32-core VM (AMD EPYC, load average 20 to 30), from a fresh clone, with the
+dependencies downloaded. A sampler added up the CPU time of each kind of process. Each figure is one run, and a node's
+start varied by a third with the other cores' load, so a difference below 15% says little.
+
+## Where the time went
+
+The first guess was that tests wait for the protocol's timers, and that more of them should run at once. It was wrong:
+the two cores were idle for 8% of the run. The goal is a budget of 1,200 CPU-seconds, and the run used twice that.
+
+| Process | Before, CPU s | After the changes below, except the last |
+|---|---|---|
+| Nodes: 170 starts, and their work | over 1,100 | 930 |
+| Test JVMs, of which the simulation is 190 | 460 | 460 |
+| Maven: javac, Error Prone, the formatter | 430 | 210 |
+| AOT training runs | 170 | 35 |
+| `escrow` commands | over 90 | 120 |
+| Link proxies | over 85 | 60 |
+| Wall time | 24:04 | 17:56 |
+
+The first column's sampling ended 75 s before its run.
+
+## Changes
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Maven without the optimizing compiler | 340 to 235 CPU s | Yes |
+| A 1 GiB initial heap in huge pages, and a larger code cache, for Maven | 235 to 193 CPU s, measured with the serial collector and without bytecode verification | Without those two |
+| Modules in parallel | Not measured alone. C1 leaves a compilation one thread, so the second core would idle | Yes |
+| Every test's nodes run from the unpacked distribution | One training run, not five: 135 CPU s | Yes |
+| The history checker's run uses the distribution | No second build of the checkout: 90 CPU s. `.ci/run` still tests that build | Yes |
+| One shared chain and one other at a time | At most 27 nodes, not 44. An idle chain of 15 takes 0.3 cores | Yes |
+| The proxy without the optimizing compiler | 2 CPU s a chain, in its first minute | Yes |
+| A JKS key store in memory, not PKCS12 | PBKDF2 was about 8% of a node's start | Yes |
+| Less inlining and later compilation in tests' processes | 10% to 30% of a node's start, in a noisy comparison | Yes |
+| The serial collector for tests' hubs; no huge pages; no replay of the training | Within the noise | No |
+| The optimizing compiler for the simulation | 150 s, against 110: compiling took 40% of the CPU | No |
+| Error Prone on Maven's own class path, loaded once and not for each of 30 compilations | About 55 CPU s | No: the jars must exist before Maven starts |
+| A dynamic class archive for `escrow` | 1.9 to 1.3 CPU s a command, but the first takes 3.7 and it printed errors | No |
+
+A node's start is 2 CPU-seconds alone and up to 3.5 among 30 others, and its profile is flat: a quarter each for C1, the
+main thread (half of that is TLS), and the first messages in the interpreter. So the goal is out of reach while the tests
+start 170 processes. Fewer shards or restarts would change what the fault tests cover, and leaving the slowest tests to
+CI would hide them from a contributor. Neither was done.
+
+## The demo
+
+| Nodes, on two cores | Time |
+|---|---|
+| A training run, then default options | 57 s |
+| A training run, then C1 only | 47 s |
+| **No training run, C1 only** | 32 s |
+| The same with an existing cache | 24 s |
+
+## Ports
+
+A temporary cluster took the ports below 32,768, assuming that ephemeral ports start there. In a network namespace with
+the range 32,000 to 33,000 the demo failed at its first attempt: a hub's outgoing connection had taken the port of a store
+node that had not started yet.
+
+Reading the range is not enough, because tuned servers make every port from 1,024 ephemeral. A reservation now also binds
+each port with `SO_REUSEADDR`, without listening. Linux never picks a bound port for an outgoing connection, and a server
+can still listen on it. Ports below the range are tried first, because closed connections fragment the others.
+
+## Holding a store in recovery
+
+`OperationModesTest` sent its requests within the three round trips of an 800 ms link, which a starved test can miss. A
+slower link lapses the lease. A backlog on a narrow link is still a duration. The test now uses a state: its redemption in
+the cut opens a claim, which waits for the member's home store. That store is cut off, on a chain whose sessions never
+time out, until the requests are answered. The cost is one more chain.
