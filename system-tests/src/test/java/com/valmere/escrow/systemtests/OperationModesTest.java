@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cluster.api.ApiResponse;
 import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.cluster.proxy.LinkEnd;
+import com.valmere.escrow.cluster.proxy.LinkShape;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
@@ -29,6 +31,9 @@ class OperationModesTest {
     private static final long STOCK = 90_000;
     private static final long POINTS = 400;
     private static final Set<String> BLOCKED_IN_CUT = Set.of("found", "signup", "gift_card_issue");
+
+    /** Prolongs the first phase of recovery, in which the shards have not merged the cut's operations. */
+    private static final LinkShape SLOW_LINK = new LinkShape(800, 0);
 
     private record Request(String path, Map<String, ?> fields) {}
 
@@ -66,9 +71,11 @@ class OperationModesTest {
         Map<String, Request> recoveryRequests = createRequests();
         // The redemption in the cut opens a claim. Recovery lasts until the member's home store releases the points.
         chain.getLinks().cutStores(List.of(OTHER_STORE));
+        chain.getLinks().setShape(List.of(LinkEnd.ofStore(STORE)), SLOW_LINK);
         chain.getLinks().healStores(List.of(STORE));
         chain.waitForMode(STORE, "recovery");
         sendRequests("recovery", recoveryRequests);
+        chain.getLinks().resetShapes(Set.of(LinkEnd.ofStore(STORE)));
         chain.reconnectStore(OTHER_STORE);
         chain.reconnectStore(STORE);
 
