@@ -66,6 +66,13 @@ class TillClientTest {
     }
 
     @Test
+    void requestTimeoutAfterALostReplyIsRetried() throws IOException {
+        TillClient client = createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(408, "{}"), ACCEPT);
+
+        assertThat(client.submit(IDENTITY, SALE)).isEqualTo(ACCEPTED);
+    }
+
+    @Test
     void truncatedReceiptIsAnUnknownOutcome() throws IOException {
         TillClient client = createClient(LONG_TIMEOUT, createHandler(201, "{\"store\":"));
 
