@@ -41,7 +41,10 @@ final class StoreNodes {
     private record Attempt(
             int number, int nodeIndex, @Nullable HttpResponse<byte[]> response, String description) {
         boolean isFinal() {
-            return response != null && response.statusCode() != 408 && response.statusCode() != 429 && response.statusCode() < 500;
+            return response != null
+                    && response.statusCode() != 408
+                    && response.statusCode() != 429
+                    && response.statusCode() < 500;
         }
     }
 

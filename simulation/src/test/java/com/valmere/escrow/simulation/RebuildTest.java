@@ -155,6 +155,28 @@ class RebuildTest extends ChainFixture {
         assertCleanAudit();
     }
 
+    @Test
+    void aRestoredStoreThatPassesTheCursorDuringACutStopsWhenItReachesTheHubs() throws IOException {
+        List<NodeId> storeNodes = ApiClient.getStoreNodes(1);
+        Map<NodeId, SimulatedDisk> backups = createBackups(storeNodes);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(storeNodes::contains);
+        restoreBackups(storeNodes, backups);
+        sellItems(1, 10);
+        sellItems(1, 100);
+
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(sendSaleOnce().status()).isEqualTo(503);
+        assertThat(getSold()).isEqualTo(1);
+        rebuildStores(List.of(1), () -> {});
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        assertCleanAudit();
+    }
+
     /** Its slices are back in the pool, and no shard will merge its sales. */
     @Test
     void aCutOffStoreStopsSellingWhenItLearnsThatItWasRebuilt() {

@@ -30,6 +30,7 @@ final class ScriptedShard {
     private final List<Report> stagedReports = new ArrayList<>();
     private final List<Directive> pendingDirectives = new ArrayList<>();
     private long cursor;
+    private int cursorFingerprint;
     private long lastDirective;
 
     ScriptedShard(int shard) {
@@ -52,6 +53,7 @@ final class ScriptedShard {
         boolean isUnfenced = report.getEpoch() > epoch
                 || (report.getEpoch() == epoch && mode != SessionMode.SESSION_MODE_PARTITIONED);
         if (report.getStartPosition() == cursor && (report.getIsPartial() || isUnfenced)) {
+            cursorFingerprint = report.getEndPosition() == cursor ? cursorFingerprint : report.getEndFingerprint();
             cursor = report.getEndPosition();
             stagedReports.add(report);
             acceptedReports.add(report);
@@ -69,6 +71,7 @@ final class ScriptedShard {
                 .setEpoch(epoch)
                 .setMode(mode)
                 .setCursor(cursor)
+                .setCursorFingerprint(cursorFingerprint)
                 .setMergedPosition(mergedPosition)
                 .setLedgerIndex(acceptedReports.size())
                 .addAllDirectives(pendingDirectives);

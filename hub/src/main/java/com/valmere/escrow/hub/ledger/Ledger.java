@@ -81,6 +81,7 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setEpoch(session.getEpoch())
                 .setMode(session.getMode())
                 .setCursor(session.getCursor())
+                .setCursorFingerprint(session.getCursorFingerprint())
                 .setMergedPosition(session.getMergedPosition())
                 .setLedgerIndex(getAppliedIndex());
         StoreSeed seed = shard.rebuilds.findSeed(session);

@@ -32,6 +32,7 @@ final class Session implements Holder {
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     private long epoch;
     private long mergedPosition;
+    private int cursorFingerprint;
     private long lastFenceDirective;
     private long partitionedAtMs;
     private boolean isReclaimable;
@@ -166,6 +167,11 @@ final class Session implements Holder {
                 : stagedReports.getLast().getEndPosition();
     }
 
+    /** Returns the store's fingerprint of its event at the cursor, or 0. */
+    int getCursorFingerprint() {
+        return cursorFingerprint;
+    }
+
     private int getStagedEntryCount() {
         int count = 0;
         for (Report report : stagedReports) {
@@ -175,6 +181,9 @@ final class Session implements Holder {
     }
 
     void stageReport(Report report) {
+        if (report.getEndPosition() != getCursor()) {
+            cursorFingerprint = report.getEndFingerprint();
+        }
         stagedReports.add(report);
     }
 
@@ -206,6 +215,7 @@ final class Session implements Holder {
     SessionImage toImage() {
         return SessionImage.newBuilder()
                 .setView(toView())
+                .setCursorFingerprint(cursorFingerprint)
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setAccountSliceCount(accountSliceCount)
@@ -224,6 +234,7 @@ final class Session implements Holder {
         isRetiring = view.getIsRetiring();
         isRetired = view.getIsRetired();
         openClaimCount = view.getOpenClaimCount();
+        cursorFingerprint = image.getCursorFingerprint();
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();
         accountSliceCount = image.getAccountSliceCount();

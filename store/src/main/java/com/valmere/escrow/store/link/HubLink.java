@@ -41,6 +41,7 @@ public final class HubLink {
         final int shard;
         final Session session;
         final DirectiveFeed directives;
+        final CursorVerifier cursorVerifier = new CursorVerifier(state, committer);
 
         @Nullable
         Mode pendingMode;
@@ -182,6 +183,9 @@ public final class HubLink {
     }
 
     private void handleReply(NodeId gateway, ShardLink link, Reply reply) {
+        if (mayBePartitioned(link.shard) && !link.cursorVerifier.verifyCursor(reply)) {
+            return;
+        }
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();

@@ -30,6 +30,7 @@ final class ReportBuilder {
     private final List<Section> sections = new ArrayList<>();
     private final @Nullable Section[] sectionByShard;
     private long position = Long.MAX_VALUE;
+    private @Nullable LogRecord lastRecord;
     private boolean isFull;
 
     ReportBuilder(
@@ -69,10 +70,20 @@ final class ReportBuilder {
             if (position < reader.getEndPosition()) {
                 report.setIsPartial(true).clearBorrows();
             }
+            if (position > report.getStartPosition()) {
+                report.setEndFingerprint(computeEndFingerprint());
+            }
             reports.add(report.setEndPosition(Math.max(position, report.getStartPosition()))
                     .setSums(section.sums().build()));
         }
         return reports;
+    }
+
+    /** A report that ends with the summary has not scanned its last record. */
+    private int computeEndFingerprint() throws IOException {
+        return lastRecord != null && lastRecord.getPosition() == position
+                ? LogReader.computeFingerprint(lastRecord)
+                : reader.readFingerprint(position);
     }
 
     private void scanThrough(long lastPosition) throws IOException {
@@ -105,6 +116,7 @@ final class ReportBuilder {
 
     private boolean addRecord(LogRecord record) {
         position = record.getPosition();
+        lastRecord = record;
         effects.forEachEffect(record, sink);
         if (record.hasIntent()) {
             Section section = findSection(Keys.getShard(record.getIntent().getKey(), sectionByShard.length));

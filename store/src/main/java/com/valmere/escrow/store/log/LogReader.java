@@ -2,7 +2,9 @@ package com.valmere.escrow.store.log;
 
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.SegmentSummary;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,6 +21,28 @@ public final class LogReader {
 
     public long getEndPosition() {
         return segments.getLast().getEndPosition();
+    }
+
+    /**
+     * Returns a hash that distinguishes {@code record} from the one that an old copy of the store wrote at its position.
+     * The hubs keep it, so it is a part of the protocol.
+     */
+    public static int computeFingerprint(LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        return Long.hashCode(HashCommon.murmurHash3(outcome.getFingerprint() + outcome.getRecordedAtMs())
+                + record.getKindCase().getNumber());
+    }
+
+    /** Returns the fingerprint of the record at {@code position}, or 0 if the log does not hold it. */
+    public int readFingerprint(long position) throws IOException {
+        int[] fingerprint = {0};
+        if (position > segments.getFirst().getStartPosition() && position <= getEndPosition()) {
+            scanRecords(position - 1, position, record -> {
+                fingerprint[0] = computeFingerprint(record);
+                return false;
+            });
+        }
+        return fingerprint[0];
     }
 
     /** Passes the records in {@code (afterPosition, lastPosition]} to {@code visitor}, until it returns false. */
