@@ -131,6 +131,37 @@ class HubLinkTest {
     }
 
     @Test
+    void aRecoveringStoreKeepsTheGatewayThatFetchesItsHistory() {
+        store.hubs.isArchiving = false;
+        store.partitionStore();
+        store.sellItem("milk", 1);
+        store.simulator.getNetwork().healAll();
+        var cut = store.simulator.getNetwork().isolate(NodeId.ofHub(1, 1)::equals);
+        store.waitForMode("recovery");
+
+        cut.heal();
+        store.simulator.runFor(12_000);
+        assertThat(store.hubs.getCurrentHub()).isNotEqualTo(1);
+
+        store.hubs.isArchiving = true;
+        store.simulator.runUntil(() -> store.hubs.getCurrentHub() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 500})
+    void historyIsAnnouncedToANewGatewayAtOnce(long delayMs) {
+        store.hubs.isArchiving = false;
+        store.sellItem("milk", 1);
+        store.simulator.runFor(delayMs);
+        store.simulator.getNetwork().isolate(NodeId.ofHub(1, 1)::equals);
+
+        store.simulator.runUntil(() -> store.hubs.getCurrentHub() != 1);
+        store.simulator.runFor(50);
+
+        assertThat(store.hubs.announcedHub).isEqualTo(store.hubs.getCurrentHub());
+    }
+
+    @Test
     void aSlowLinkStaysConnected() {
         store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(600));
         for (int i = 0; i < 100; i++) {

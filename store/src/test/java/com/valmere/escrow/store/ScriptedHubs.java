@@ -28,6 +28,9 @@ final class ScriptedHubs {
 
     boolean isArchiving = true;
 
+    /** The hub to which the store last announced its history. */
+    int announcedHub;
+
     private NodeContext lastGateway;
     private NodeId lastReporter;
     private long archivedPosition;
@@ -41,6 +44,7 @@ final class ScriptedHubs {
                             (sender, payload) -> handleReports(context, sender, StoreMessage.parseFrom(payload)));
             new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser())
                     .serve((_, request) -> {
+                        announcedHub = context.id().replica();
                         archivedPosition = isArchiving ? request.getAnnounceStore() : archivedPosition;
                         return CompletableFuture.completedFuture(ArchiveResponse.newBuilder()
                                 .setArchivedPosition(archivedPosition)

@@ -107,6 +107,26 @@ class ArchiveReplicationTest {
         assertThat(sentBytes.sum() / 10).isGreaterThan(375_000 * 9 / 10);
     }
 
+    /** After a heal, the backlog's reports delay the first fetches. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 2_000, 3_000})
+    void fillsASlowLinkSoonAfterOtherTrafficHasDelayedIt(long delayedDurationMs) {
+        LinkConditions[] link = {SLOW_LINK};
+        getNetwork()
+                .setConditions((sender, recipient) -> isStoreLink(sender, recipient) ? link[0] : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(200_000);
+        cluster.simulator.runFor(2_000);
+        link[0] = SLOW_LINK.withRoundTripMs(1_500);
+        cluster.simulator.runFor(delayedDurationMs);
+        link[0] = SLOW_LINK;
+        cluster.simulator.runFor(1_000);
+        LongAdder sentBytes = countUploadedBytes();
+
+        cluster.simulator.runFor(4_000);
+
+        assertThat(sentBytes.sum() / 4).isGreaterThan(375_000 * 3 / 4);
+    }
+
     @Test
     void uploadsABacklogOnceWhenTheGatewayChanges() throws IOException {
         getNetwork()

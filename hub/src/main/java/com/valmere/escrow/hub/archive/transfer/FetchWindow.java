@@ -47,7 +47,7 @@ final class FetchWindow {
     private long minRoundTripMs = Long.MAX_VALUE;
     private long lastRoundTripMs;
     private long lastResponseTimeMs;
-    private long burstTimeMs;
+    private long lastSendTimeMs;
     private long burstBytes;
     private EventLoop.@Nullable Timer rampTimer;
 
@@ -85,8 +85,8 @@ final class FetchWindow {
         inFlightBytes += request.expectedSizeBytes();
         long flightSizeBytes = inFlightBytes;
         long sendTimeMs = loop.getMonotonicTimeMs();
-        long precedingBytes = sendTimeMs - burstTimeMs <= 1 ? burstBytes : 0;
-        burstTimeMs = sendTimeMs;
+        long precedingBytes = sendTimeMs - lastSendTimeMs <= 1 ? burstBytes : 0;
+        lastSendTimeMs = sendTimeMs;
         // A first chunk may be short, or be sent late because its block has to be encoded.
         burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
         long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
@@ -120,6 +120,7 @@ final class FetchWindow {
         minRoundTripMs = isUnqueued ? lastRoundTripMs : Math.min(minRoundTripMs, lastRoundTripMs);
         long targetRoundTripMs = minRoundTripMs + Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
         long idealBytes = flightSizeBytes * targetRoundTripMs / lastRoundTripMs;
+
         isSlowStart &= lastRoundTripMs <= (minRoundTripMs + targetRoundTripMs) / 2;
         if (lastRoundTripMs <= targetRoundTripMs) {
             // A window that was not filled has not been tested, so it grows to twice its use at most.
@@ -139,7 +140,7 @@ final class FetchWindow {
      */
     private void measureBurst(long precedingBytes, int sizeBytes) {
         long waitMs = lastRoundTripMs - minRoundTripMs;
-        if (rampTimer == null && precedingBytes > 0 && waitMs >= Math.max(MIN_BURST_WAIT_MS, minRoundTripMs / 8)) {
+        if (rampTimer == null && precedingBytes > 0 && waitMs >= Math.max(MIN_BURST_WAIT_MS, minRoundTripMs / 20)) {
             long capacityBytes = Math.min(MAX_WINDOW_BYTES, precedingBytes * minRoundTripMs / waitMs);
             rampWindow(capacityBytes, sizeBytes, Math.ceilDiv(sizeBytes * waitMs, precedingBytes));
         }
@@ -150,8 +151,11 @@ final class FetchWindow {
         rampTimer = windowBytes >= capacityBytes
                 ? null
                 : loop.schedule(intervalMs, () -> {
-                    windowBytes = Math.max(windowBytes, Math.min(capacityBytes, windowBytes + stepBytes));
-                    sendRequests();
+                    // While responses arrive, the requests that replace them already go at that rate.
+                    if (loop.getMonotonicTimeMs() - lastSendTimeMs >= intervalMs) {
+                        windowBytes = Math.max(windowBytes, Math.min(capacityBytes, windowBytes + stepBytes));
+                        sendRequests();
+                    }
                     rampWindow(capacityBytes, stepBytes, intervalMs);
                 });
     }
