@@ -36,6 +36,40 @@ rate. A trace of both windows showed instead that two hubs each fetched every ch
 and the old one never stopped. In the last run blocks arrived at 99% of the link's rate. From the heal it is 82%, because
 the reconnection and the reports come first.
 
+## The first seconds on the slow link
+
+Blocks arrive at 99.6% of the link's rate once the transfer is under way, so all of the loss is at the start. 90% from the heal
+allows 5.5 s for everything else. Connecting takes 1 to 2 s, the announcement and the first fetch 0.6 s, and the reports
+about 1.2 s of the link. A trace of the store's sockets showed three avoidable losses:
+
+| Loss | Cause | Change |
+|---|---|---|
+| About 3 s | The window's first burst queues behind itself, which ended the slow start at once. It then grew by a quarter each round trip, and again after the reports had shrunk it. | A burst's own queue gives a lower bound of the link's rate. The window opens to that capacity, paced at that rate. |
+| Up to 1 s | After a change of gateway, the new one waited for the next announcement. | The store announces at once. |
+| 1.5 to 2 s | The store returned to its home gateway, which began the upload again. | It returns only once it is connected. |
+
+In the simulator, the first change alone raised the use of the link from 90.0% to 92.7%, with a longest queue of 214 ms.
+After three seconds of other traffic, the next four carry 343 kB/s of 375; with bursts of three chunks as the least
+sample, not two, they carried 155. The other two changes were not measured apart.
+
+On real processes, 18.6 MB take 49.6 s at link speed. One run each, on cores that other work shared:
+
+| Version | Machine load | `history_ms` | Use of the link from the heal |
+|---|---|---|---|
+| Before, with the report summed during the cut | 19 | 57,565 | 86.2% |
+| The paced window, from bursts of three | 18 | 57,329 | 86.4% |
+| And both gateway changes, and blocks encoded during the cut | 30 | 57,279 | 86.6% |
+| And from bursts of two (kept) | 21 | 56,611 | 87.8% |
+| And four chunks before the block's size is known | 14 | 55,574 | 89.4% |
+| In place of that, a shrink of at most a quarter each round trip | 73 | 57,151 | 86.7% |
+
+The goal is missed. The time to connect alone varied by 1 s between runs, so the smaller differences are noise. What failed:
+
+- Doubling until the estimated capacity, without pacing: a queue of 382 ms, which leaves a borrow no time.
+- Counting a block's first chunk as part of a burst. It may wait for its encoding, so the rate came out 50% too high.
+- The four early chunks. The window opened while there was nothing more to request, and the burst that followed queued
+  for 472 ms in the simulator. Pacing every request, not only the window's growth, might keep that gain.
+
 ## Roofline of the full storm
 
 216 million sales at the measured 25.4 bytes are 5.5 GB. These limits are computed, not measured at that size.

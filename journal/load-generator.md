@@ -58,3 +58,13 @@ generator still takes three cores at that rate.
 
 Epoll's timers are used because NIO's have a resolution of 1 ms, which open-loop latency would include. For the same reason
 `bin/escrow bench` runs on ZGC.
+
+## What a generator adds at a chain's usual rate
+
+One thread, 333 sales/s over TLS to one store, 10 s after 20 s of warm-up. The later two runs had busier cores.
+
+| JVM | Thread's CPU a sale | Run-queue wait a sale | Mean send delay |
+|---|---|---|---|
+| ZGC and C2 (kept) | 0.45 ms | 0.04 ms | 0.19 ms |
+| ZGC, C1 only | 0.63 ms | 0.52 ms | 0.60 ms |
+| SerialGC with a 1 GB young generation, C1 only | 0.60 ms | 0.51 ms | 0.60 ms |
