@@ -47,7 +47,7 @@ final class Arrivals {
         return remainingCount > 0 && timeNs < endNs ? timeNs : NEVER;
     }
 
-    void advance() {
+    void advanceSchedule() {
         remainingCount--;
         nextTimeNs = addInterval(nextTimeNs);
     }

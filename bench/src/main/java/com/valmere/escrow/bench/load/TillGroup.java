@@ -78,7 +78,7 @@ final class TillGroup {
             if (dueNs == prefetchedNs) {
                 sendOperation(prefetchedSales.remove().sale(), arrivals.getIntendedTimeNs(dueNs, nowNs));
             } else {
-                arrivals.advance();
+                arrivals.advanceSchedule();
                 handleArrival(dueNs);
             }
         }
