@@ -42,7 +42,8 @@ keys to one shard. The simulator charges for the network and for fsync, **but no
 The first guess was 64,000, from assuming one round of admissions per 25 ms round trip. A round takes about 70 ms,
 probably because the Raft library keeps one append in flight. That alone would have missed the storm's 10 s goal. On
 real hardware a borrow also waits for the merge of what is in flight, so a larger bound is not free, and "no limit" is
-far worse than the table shows.
+far worse than the table shows. On real processes the one queue later became two, of 128,000 keys each: see
+[the storm's merge](storm-merge.md).
 
 ## Flow control of directives
 

@@ -1,0 +1,69 @@
+# Merging a storm's reports
+
+## How it was measured
+
+The [first full chain](full-chain.md) left three suspects and no way to try a change short of 1,500 cores. `bench hub` puts
+the ledger's whole load on real hubs from one machine: 1,800 emulated stores with their own TLS links, 60,000 sales a second,
+and storms of 300 backlogs of 720,000 sales. That is about 54 million report entries, 6.7 million a shard.
+
+The runs below had 8 shards on nine 8-core VMs, 25 ms between hubs, 20 ms to the stores, 100,000 items and 12 million accounts.
+Each row is one run of three consecutive storms. The first storm of a run is slower: its code is not compiled yet, and it
+creates most cells.
+
+| Version | Balances, s | Borrow p50 meanwhile, ms | Oldest lease, ms |
+|---|---|---|---|
+| Before (400,000 items, and a starved driver: not comparable) | 27 | | |
+| Two admission queues, and a window for all directives | 19.3, 15.5, 13.3 | 708, 521, 382 | 2,551, 1,081, 1,080 |
+| And a cheaper merge | 15.1, 11.5, 10.5 | 557, 416, 308 | 1,618, 1,098, 1,179 |
+
+No session expired in the last two rows. Without a storm a borrow took 180 to 190 ms at the median, most of them being
+redemptions that need a recall first.
+
+## An import that fed itself
+
+The very first run never settled. The catalogue goes to 1,800 stores, each with a window of 512 KiB: 900 MB in flight. The
+driver's link could not drain that within the 5 s session timeout, so sessions expired. Each expiry cancelled 50,000 initial
+shares and sent the catalogue again, and the shards held elections. A hub behind a 1 Gbit/s link would do the same. All shards
+together now have at most 128 MiB in flight.
+
+The first guess for those stalls was garbage collection; no pause was above 136 ms. The change went in together with a
+smaller catalogue and a driver whose heap was touched in advance, so its own gain is not isolated.
+
+## Where a store waits
+
+A backlog takes two commands: the partial report is staged, and the new epoch's first report merges it. Both stood in one
+queue, so all 300 stores staged first, entered recovery, and then waited for seconds. Their leases ran, and their sales
+waited for borrows that stood behind the queue.
+
+| Option | Verdict |
+|---|---|
+| Refuse instead of borrowing until the first report is merged | It hides the wait as false refusals. Not built. |
+| Merge each part as it arrives | One pass, and no staged memory. But a negative balance would be visible without a claim, perhaps for long at a flapping store. Not built. |
+| Apply only the pure point credits early (three quarters of the entries) | The audit compares the ledger with the history at the merged position, which those credits would be ahead of. Not built. |
+| **Two queues; staging pauses while a merge waits** | A store waits while it is still partitioned, and is merged a round or two after it has staged. |
+
+Each queue has 128,000 keys in flight, half of what the one queue had. A round then takes about 200 ms, and the loop is 75% busy.
+
+## The cost of an entry
+
+In the profile of the second row, applying commands was 55% of the loop's time, or about 900 ns an entry.
+
+| Share of the loop | Cause | Change |
+|---|---|---|
+| 11% | Trees of claims and watched keys. Every roaming redemption overdraws an account that its home store holds entirely, so a shard has over 100,000 claims, and every entry looked for one. | Hash tables, sorted only for a snapshot; only debits look. |
+| 6% | Refills in a second pass, when the rows had left the cache again | A refill follows its key's sums. |
+| 2% | Each gauge of a metrics scrape scanned the watched keys | One scan a scrape. |
+
+Together these are the step from the second row to the third.
+
+A backlog also counted as the demand of the last minute. Six hours of sales made ordinary items look like a flash sale, which
+shrinks their slices in every store. On 60 real stores, 1.7% of the recovered stores' sales still borrowed after the storm.
+An epoch's first report now counts towards the daily demand only. With that and a day of learned demand in the benchmark,
+the share fell below 0.1%.
+
+## What is left
+
+The roofline is one cache miss for each dependent step of an entry, about 300 ns, or 2 s a shard, plus the 20% of the loop that
+the other stores take. The remaining distance is mostly the claims and their recalls, and the idle quarter of each round.
+Keeping an account's roaming allowance out of its home store's slice would remove most claims, but a member could then
+not spend the whole balance at home in a cut.
