@@ -25,6 +25,9 @@ import java.util.stream.LongStream;
 
 /** Answers one {@link LedgerQuery}. */
 final class LedgerQueries {
+    /** Ends a page of records early, which keeps it below the network's message size. */
+    private static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
+
     private final Shard shard;
     private final EscrowTable table;
     private final QueryResult.Builder result = QueryResult.newBuilder();
@@ -148,20 +151,29 @@ final class LedgerQueries {
         Page page = query.getListActions();
         List<ExternalAction> found = shard.records.actions.listActions(
                 page.getAfter(), query.hasActionState() ? query.getActionState() : null, page.getLimit() + 1);
-        result.addAllActions(found.subList(0, Math.min(found.size(), page.getLimit())));
-        if (found.size() > page.getLimit() && page.getLimit() > 0) {
-            result.setNext(found.get(page.getLimit() - 1).getId());
+        List<ExternalAction> actions = truncateToPageSize(found.subList(0, Math.min(found.size(), page.getLimit())));
+        result.addAllActions(actions);
+        if (found.size() > actions.size() && !actions.isEmpty()) {
+            result.setNext(actions.getLast().getId());
         }
     }
 
     /** The cursor is a record id. */
     private <T extends MessageLite> List<T> getRecordPage(Page page, RecordList<T> records) {
         long firstIndex = shard.records.ids.getIndexAfter(page.getAfter());
-        List<T> found = records.readRange(firstIndex, page.getLimit());
+        List<T> found = truncateToPageSize(records.readRange(firstIndex, page.getLimit()));
         if (firstIndex + found.size() < records.getSize()) {
             result.setNext(shard.records.ids.getId(firstIndex + found.size() - 1));
         }
         return found;
+    }
+
+    private static <T extends MessageLite> List<T> truncateToPageSize(List<T> records) {
+        int count = 0;
+        for (int sizeBytes = 0; count < records.size() && sizeBytes < MAX_PAGE_SIZE_BYTES; count++) {
+            sizeBytes += records.get(count).getSerializedSize();
+        }
+        return records.subList(0, count);
     }
 
     /** The cursor is the first index of the page. */

@@ -1,5 +1,8 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.Network;
+import com.valmere.escrow.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.ActionProgress;
@@ -61,7 +64,7 @@ class RecordStorageTest {
     @Test
     void actionsThatEndInAnyOrderKeepTheirState() throws IOException {
         int initialSizeBytes = getSnapshotSize();
-        addCharges();
+        addCharges(RECORD_COUNT, SupplierCharge.newBuilder().setSupplier(LONG_TEXT));
         List<Long> ids =
                 new ArrayList<>(LongStream.rangeClosed(1, RECORD_COUNT).boxed().toList());
         Collections.shuffle(ids, new Random(1));
@@ -84,14 +87,30 @@ class RecordStorageTest {
         assertThat(getSnapshotSize() - initialSizeBytes).isLessThan(MAX_SNAPSHOT_GROWTH_BYTES);
     }
 
-    private void addCharges() {
-        var report = chain.getStore(1).createReport(Integer.MAX_VALUE).toBuilder();
-        for (int position = 1; position <= RECORD_COUNT; position++) {
-            report.addSupplierCharges(
-                    SupplierCharge.newBuilder().setPosition(position).setSupplier(LONG_TEXT));
+    @Test
+    void aPageOfLargeActionsFitsOneMessage() {
+        int actionCount = 10_000;
+        String text = "€".repeat(Limits.MAX_TEXT_LENGTH);
+        addCharges(actionCount, SupplierCharge.newBuilder().setTill("€".repeat(Limits.MAX_TILL_LENGTH)).setSupplier(text).setReference(text));
+
+        List<Long> ids = new ArrayList<>();
+        QueryResult result = QueryResult.newBuilder().setNext(0).build();
+        while (result.hasNext()) {
+            Page.Builder page = Page.newBuilder().setAfter(result.getNext()).setLimit(actionCount);
+            result = chain.ledger.query(LedgerQuery.newBuilder().setListActions(page).build());
+            assertThat(result.getSerializedSize()).isLessThan(Network.MAX_MESSAGE_SIZE_BYTES);
+            result.getActionsList().forEach(action -> ids.add(action.getId()));
         }
-        chain.merge(
-                report.setEndPosition(report.getEndPosition() + RECORD_COUNT).build());
+
+        assertThat(ids).isEqualTo(LongStream.rangeClosed(1, actionCount).boxed().toList());
+    }
+
+    private void addCharges(int count, SupplierCharge.Builder charge) {
+        var report = chain.getStore(1).createReport(Integer.MAX_VALUE).toBuilder();
+        for (int position = 1; position <= count; position++) {
+            report.addSupplierCharges(charge.setPosition(position).build());
+        }
+        chain.merge(report.setEndPosition(report.getEndPosition() + count).build());
     }
 
     private Status updateAction(long id, int expectedRevision, State state) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation.archive;
 
+import java.util.function.LongFunction;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
 /** An event log whose sales are a function of their position. Every tenth position is not an operation. */
 final class FakeEventLog implements HistorySource {
     static final int ITEM_COUNT = 5_000;
+
+    LongFunction<RecordedOperation> operationFactory = FakeEventLog::createSale;
 
     private long lastPosition;
     private long readPositionCount;
@@ -38,7 +41,7 @@ final class FakeEventLog implements HistorySource {
     public void readOperations(long afterPosition, long endPosition, Consumer<RecordedOperation> consumer) {
         readPositionCount += endPosition - afterPosition;
         listSalePositions(afterPosition, endPosition)
-                .mapToObj(FakeEventLog::createSale)
+                .mapToObj(operationFactory)
                 .forEach(consumer);
     }
 

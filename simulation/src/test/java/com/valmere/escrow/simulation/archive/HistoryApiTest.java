@@ -1,5 +1,10 @@
 package com.valmere.escrow.simulation.archive;
 
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Line;
@@ -43,6 +48,20 @@ class HistoryApiTest {
                 .containsExactly("21", "22", "23", "24", "25");
         assertThat(second.get("operations")).hasSize(4);
         assertThat(second.get("next").isNull()).isTrue();
+    }
+
+    @Test
+    void endsAPageOfLongTextsBeforeItExceedsTheMessageSize() {
+        String text = "€".repeat(Limits.MAX_TEXT_LENGTH);
+        cluster.getLog(1).operationFactory = position -> {
+            Identity identity = new Identity("€".repeat(Limits.MAX_TILL_LENGTH), position);
+            TillRequest request = new TillRequest(identity, new Operation.SupplierCharge(text, 1), text, null);
+            return new RecordedOperation(position, position, Mode.CONNECTED, request, null);
+        };
+        cluster.getLog(1).appendEvents(11_200);
+        cluster.awaitAllHubs(1);
+
+        cluster.assertCompleteHistory(1, 1);
     }
 
     @ParameterizedTest

@@ -82,10 +82,10 @@ public final class FeedReader {
 
     private List<Entry> readEntries(List<Backlog> backlogs, int limit, FeedPart.Builder part) throws IOException {
         List<Entry> entries = new ArrayList<>();
-        int lineCount = 0;
+        int remainingBytes = OperationScanner.MAX_PAGE_SIZE_BYTES;
         for (Backlog backlog : backlogs) {
             int store = backlog.store();
-            if (entries.size() == limit || lineCount >= OperationScanner.MAX_PAGE_LINE_COUNT) {
+            if (entries.size() == limit || remainingBytes <= 0) {
                 part.setNextStore(store);
                 break;
             }
@@ -95,10 +95,10 @@ public final class FeedReader {
                 entries.add(new PrunedEntry(store, position, first.lastPosition()));
                 position = first.lastPosition();
             }
-            OperationPage page = scanner.readPage(backlog.extents(), position, limit - entries.size());
+            OperationPage page = scanner.readPage(backlog.extents(), position, limit - entries.size(), remainingBytes);
             for (RecordedOperation recorded : page.operations()) {
                 entries.add(new OperationEntry(store, recorded));
-                lineCount += OperationScanner.getLines(recorded).size();
+                remainingBytes -= OperationScanner.estimateSizeBytes(recorded);
                 position = recorded.position();
             }
             part.getPositionsBuilder()

@@ -1,5 +1,8 @@
 package com.valmere.escrow.hub.archive.query;
 
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.Skus;
+import java.util.Objects;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
@@ -21,7 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** Finds operations in the extents of one store. Blocking and thread-safe. */
 public final class OperationScanner {
     /** Ends a page early, which keeps its JSON below the network's message size. */
-    static final int MAX_PAGE_LINE_COUNT = 25_000;
+    static final int MAX_PAGE_SIZE_BYTES = 12 << 20;
+
+    /** The length of a JSON escape sequence. */
+    private static final int MAX_CHARACTER_SIZE_BYTES = 6;
+
+    private static final int MAX_LINE_SIZE_BYTES = 80 + Skus.MAX_LENGTH * MAX_CHARACTER_SIZE_BYTES;
+    private static final int MAX_FIXED_FIELDS_SIZE_BYTES = 600;
 
     /** Each holds the decompressed columns of one block, a few MB. */
     private static final int MAX_SUSPENDED_SCAN_COUNT = 8;
@@ -58,15 +67,33 @@ public final class OperationScanner {
         };
     }
 
-    OperationPage readPage(List<Extent> extents, long afterPosition, int limit) throws IOException {
+    /** Returns an upper bound of the size of an operation's JSON. */
+    static int estimateSizeBytes(RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        String operationText = switch (request.operation()) {
+            case Operation.SupplierCharge charge -> charge.supplier();
+            case Operation.VoidSale voidSale -> voidSale.original().till();
+            case Operation.Return saleReturn when saleReturn.original() != null -> saleReturn.original().identity().till();
+            default -> "";
+        };
+        int characterCount = request.identity().till().length()
+                + Objects.requireNonNullElse(request.reference(), "").length()
+                + operationText.length();
+        return MAX_FIXED_FIELDS_SIZE_BYTES
+                + characterCount * MAX_CHARACTER_SIZE_BYTES
+                + getLines(recorded).size() * MAX_LINE_SIZE_BYTES;
+    }
+
+    /** The page ends at {@code limit} operations, or with the one that reaches {@code maxSizeBytes}. */
+    OperationPage readPage(List<Extent> extents, long afterPosition, int limit, int maxSizeBytes) throws IOException {
         List<RecordedOperation> operations = new ArrayList<>();
-        int lineCount = 0;
+        int sizeBytes = 0;
         for (Extent extent : extents) {
             SuspendedScan scan = resumeScan(extent, afterPosition);
             for (RecordedOperation recorded = scan.next();
                     recorded != null;
                     recorded = scan.decoder().readNext()) {
-                if (operations.size() == limit || lineCount >= MAX_PAGE_LINE_COUNT) {
+                if (operations.size() == limit || sizeBytes >= maxSizeBytes) {
                     long position = operations.isEmpty()
                             ? afterPosition
                             : operations.getLast().position();
@@ -74,7 +101,7 @@ public final class OperationScanner {
                     return new OperationPage(operations, true);
                 }
                 operations.add(recorded);
-                lineCount += getLines(recorded).size();
+                sizeBytes += estimateSizeBytes(recorded);
             }
         }
         return new OperationPage(operations, false);
