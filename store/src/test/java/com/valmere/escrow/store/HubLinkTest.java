@@ -84,6 +84,15 @@ class HubLinkTest {
     }
 
     @Test
+    void aLapsedLeaseShowsAsPartitionedWhileOverloadRefusesTheModeChange() {
+        store.isOverloaded = true;
+        store.cutLink();
+        store.simulator.runFor(5_000);
+
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("partitioned");
+    }
+
+    @Test
     void aStoreThatCannotHearTheHubIsPartitionedAndBeginsNoEpoch() {
         store.simulator.getNetwork().cutOneWay((from, _) -> from.role() == NodeId.Role.HUB);
         store.waitForMode("partitioned");

@@ -51,6 +51,9 @@ final class StoreFixture {
     final Simulator simulator;
     final ScriptedHubs hubs;
 
+    /** While true, every replica refuses commands, as it does when its queue is full. */
+    boolean isOverloaded;
+
     private final StoreSettings settings;
     private final Map<NodeId, StoreNode> nodes = new HashMap<>();
     private final int[] itemCounts = new int[2];
@@ -97,7 +100,7 @@ final class StoreFixture {
     void startNode(NodeId member) {
         NodeContext context = getHost(member).start();
         RaftReplicaFactory factory = new RaftReplicaFactory(context, RaftSettings.STORE.withSnapshotInterval(50));
-        StoreNode node = StoreNode.start(context, factory, 1, settings);
+        StoreNode node = StoreNode.start(context, new OverloadableReplicas(factory, () -> isOverloaded), 1, settings);
         node.registerRoutes(getHost(member).getRoutes());
         nodes.put(member, node);
     }

@@ -111,10 +111,11 @@ public final class HubLink {
         return balances;
     }
 
-    /** Returns the store's mode, which is partitioned from the moment that a lease lapses. */
+    /** Returns the store's mode. It is partitioned from the moment that a lease lapses, even if that cannot commit. */
     public Mode getMode() {
         expireLeases();
-        return links.stream().anyMatch(link -> link.pendingMode == Mode.PARTITIONED)
+        long nowMs = context.loop().getMonotonicTimeMs();
+        return links.stream().anyMatch(link -> link.pendingMode == Mode.PARTITIONED || isLeaseLapsed(link, nowMs))
                 ? Mode.PARTITIONED
                 : state.getMode();
     }
@@ -143,7 +144,7 @@ public final class HubLink {
     public void expireLeases() {
         long nowMs = context.loop().getMonotonicTimeMs();
         for (ShardLink link : links) {
-            if (link.session.isLive() && leases.isLapsed(link.shard, nowMs)) {
+            if (isLeaseLapsed(link, nowMs)) {
                 changeMode(link, Mode.PARTITIONED);
             }
         }
@@ -171,6 +172,10 @@ public final class HubLink {
 
     public void stop() {
         tickTimer.cancel();
+    }
+
+    private boolean isLeaseLapsed(ShardLink link, long nowMs) {
+        return link.session.isLive() && leases.isLapsed(link.shard, nowMs);
     }
 
     private void handleTick() {
