@@ -15,8 +15,6 @@ import tools.jackson.databind.JsonNode;
 
 /** The audit of a simulated chain, before and after its history is pruned. */
 class AuditTest extends ChainFixture {
-    private static final long COMPACTION_TIME_MS = 140_000;
-
     @Test
     void lateDuplicatesOfAuditStepsHaltNoNode() {
         postOperation(1, "/v1/sales", Map.of("lines", createLines(1)));
@@ -102,10 +100,7 @@ class AuditTest extends ChainFixture {
         sellItems(1, 2);
         sellItems(2, 3);
         simulator.runFor(3_000);
-        cluster.getNodeIds()
-                .forEach(node -> simulator
-                        .getHost(node)
-                        .shiftWallClock(Duration.ofDays(10).toMillis()));
+        shiftWallClocks(cluster.getNodeIds(), 10);
         assertThat(pruneHistory(11)).isZero();
         assertThat(pruneHistory(7)).isEqualTo(3);
         assertCleanAudit();
@@ -130,10 +125,28 @@ class AuditTest extends ChainFixture {
         assertCleanAudit();
     }
 
-    private long pruneHistory(int retentionDays) {
-        String target = "/v1/checkpoints/" + retentionDays + "?retention_days=" + retentionDays;
-        return client.await(Request.ofWrite(HUB_NODES.subList(0, 1), "PUT", target, null))
-                .get("pruned_operation_count")
-                .asLong();
+    @Test
+    void aNewSaleIsNotPrunedBecauseTheClockOfItsStoreWentBack() {
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        shiftWallClocks(ApiClient.getStoreNodes(1), -100);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+
+        assertThat(pruneHistory(7)).isOne();
+    }
+
+    @Test
+    void oneTimeInTheFutureDoesNotPreventPruning() {
+        shiftWallClocks(ApiClient.getStoreNodes(1), 1_000);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        shiftWallClocks(ApiClient.getStoreNodes(1), -1_000);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+
+        assertThat(pruneHistory(7)).isEqualTo(2);
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.HubSettings;
@@ -30,6 +31,7 @@ abstract class ChainFixture {
     static final List<NodeId> HUB_NODES = List.of(NodeId.ofHub(1, 1), NodeId.ofHub(2, 2));
     static final String ACCOUNT = "4711";
     static final long SETTLE_TIME_MS = 15_000;
+    static final long COMPACTION_TIME_MS = 140_000;
 
     final Simulator simulator = new Simulator(1, 2);
     final ApiClient client = new ApiClient(simulator, _ -> false);
@@ -84,6 +86,17 @@ abstract class ChainFixture {
         // The last messages of the lost nodes would show the restored ones that they are copies.
         simulator.runFor(1_000);
         nodes.forEach(cluster::startNode);
+    }
+
+    void shiftWallClocks(List<NodeId> nodes, int dayCount) {
+        nodes.forEach(node -> simulator.getHost(node).shiftWallClock(Duration.ofDays(dayCount).toMillis()));
+    }
+
+    long pruneHistory(int retentionDays) {
+        String target = "/v1/checkpoints/" + retentionDays + "?retention_days=" + retentionDays;
+        return client.await(Request.ofWrite(HUB_NODES.subList(0, 1), "PUT", target, null))
+                .get("pruned_operation_count")
+                .asLong();
     }
 
     SimulatedNetwork.Cut blockUploads() {

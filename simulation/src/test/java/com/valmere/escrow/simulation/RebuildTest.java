@@ -48,6 +48,20 @@ class RebuildTest extends ChainFixture {
     }
 
     @Test
+    void aRebuiltStoreDoesNotApplyAPrunedSaleAgain() throws IOException {
+        Request sale = createWrite(1, "/v1/sales", Map.of("lines", createLines(5)));
+        client.await(sale);
+        simulator.runFor(3_000);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isOne();
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        rebuildStores(List.of(1), () -> {});
+
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(410);
+    }
+
+    @Test
     void rebuildListsTheGapOfOperationsThatWereMergedButNotArchived() throws IOException {
         sellItems(1, 1);
         simulator.runFor(3_000);

@@ -1,5 +1,8 @@
 package com.valmere.escrow.protocol.block;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.ByteString;
@@ -97,6 +100,17 @@ public final class Block {
             throw new MalformedBlockException("header has no valid position range: " + formatRange(header));
         }
         return header;
+    }
+
+    /** Returns the highest sequence of each till in {@code headers}, in till order. */
+    public static List<TillRange> listHighestSequences(List<BlockHeader> headers) {
+        Map<String, Long> sequenceByTill = new TreeMap<>();
+        for (BlockHeader header : headers) {
+            header.getTillsList().forEach(range -> sequenceByTill.merge(range.getTill(), range.getMaxSequence(), Math::max));
+        }
+        return sequenceByTill.entrySet().stream()
+                .map(entry -> TillRange.newBuilder().setTill(entry.getKey()).setMaxSequence(entry.getValue()).build())
+                .toList();
     }
 
     /** Returns false only if the block of {@code header} has no operation with {@code identity}. */

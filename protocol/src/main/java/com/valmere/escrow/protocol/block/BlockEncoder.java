@@ -51,11 +51,19 @@ public final class BlockEncoder {
         }
     }
 
-    /** Returns a block that stands for deleted operations, so that a history never has a hole. */
-    public static Block createPrunedBlock(int store, long afterPosition, long lastPosition) {
-        BlockEncoder encoder = new BlockEncoder(store, afterPosition);
-        encoder.header.setIsPruned(true);
-        return encoder.finish(lastPosition);
+    /**
+     * Returns a block that stands for the deleted blocks of {@code headers}, so that a history never has a hole. It keeps
+     * each till's highest sequence, which a rebuild needs, and the last time.
+     */
+    public static Block createPrunedBlock(long afterPosition, long lastPosition, List<BlockHeader> headers) {
+        BlockEncoder encoder = new BlockEncoder(headers.getFirst().getStore(), afterPosition);
+        encoder.header.setIsPruned(true).addAllTills(Block.listHighestSequences(headers));
+        headers.stream().map(BlockHeader::getLastTimeMs).filter(timeMs -> timeMs != 0).forEach(encoder.header::setLastTimeMs);
+        Block block = encoder.finish(lastPosition);
+        if (block.getBytes().size() > Block.MAX_SIZE_BYTES) {
+            throw new IllegalArgumentException(encoder.header.getTillsCount() + " tills do not fit one pruned block");
+        }
+        return block;
     }
 
     /** Returns whether the block takes no further operation. */

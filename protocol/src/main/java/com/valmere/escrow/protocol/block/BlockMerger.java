@@ -34,7 +34,7 @@ public final class BlockMerger {
                 break;
             }
             if (block.getHeader().getIsPruned()) {
-                merger.addPrunedRange(position, Math.min(block.getLastPosition(), lastPosition));
+                merger.addPrunedRange(block, position, Math.min(block.getLastPosition(), lastPosition));
             } else {
                 new BlockDecoder(block, position, lastPosition).forEachRemaining(merger::addOperation);
             }
@@ -54,10 +54,10 @@ public final class BlockMerger {
         encoder.add(recorded);
     }
 
-    private void addPrunedRange(long afterPosition, long lastPosition) {
+    private void addPrunedRange(Block pruned, long afterPosition, long lastPosition) {
         if (afterPosition < lastPosition) {
             finishBlock(afterPosition);
-            merged.add(BlockEncoder.createPrunedBlock(store, afterPosition, lastPosition));
+            merged.add(BlockEncoder.createPrunedBlock(afterPosition, lastPosition, List.of(pruned.getHeader())));
             startBlock(lastPosition);
         }
     }

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.archive.audit;
 
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import java.time.Duration;
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 /** Deletes the history that the audit checkpoint of every shard covers. Confined to the event loop. */
 public final class Pruner {
     private static final long POLL_INTERVAL_MS = 10_000;
+    private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
 
     private final NodeContext context;
     private final LedgerClient ledger;
@@ -39,23 +42,37 @@ public final class Pruner {
         List<List<Extent>> histories = Arrays.stream(stores)
                 .mapToObj(store -> storage.getExtents(store, 0, Long.MAX_VALUE))
                 .toList();
+        long nowMs = context.loop().getWallTimeMs();
         return context.loop().runInBackground(() -> {
             long[] positions = new long[stores.length == 0 ? 0 : stores[stores.length - 1] + 1];
             for (int i = 0; i < stores.length; i++) {
-                positions[stores[i]] = findPositionBefore(storage, histories.get(i), timeMs);
+                positions[stores[i]] = findPositionBefore(storage, histories.get(i), timeMs, nowMs);
             }
             return Positions.of(positions);
         });
     }
 
-    private static long findPositionBefore(ArchiveStorage storage, List<Extent> extents, long timeMs)
+    /**
+     * A time that goes backward, or lies in the hub's future, comes from a wrong clock. Its block has an unknown age, and
+     * counts as old only if a later block with a valid time does.
+     */
+    private static long findPositionBefore(ArchiveStorage storage, List<Extent> extents, long timeMs, long nowMs)
             throws IOException {
         long position = 0;
+        long latestTimeMs = 0;
+        boolean isTimeValid = true;
         for (Extent extent : extents) {
-            if (storage.readHeader(extent).getLastTimeMs() >= timeMs) {
+            BlockHeader header = storage.readHeader(extent);
+            if (header.getOperationCount() > 0 || header.getIsPruned()) {
+                for (long recordedAtMs : List.of(header.getFirstTimeMs(), header.getLastTimeMs())) {
+                    isTimeValid = recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
+                    latestTimeMs = isTimeValid ? Math.max(latestTimeMs, recordedAtMs) : latestTimeMs;
+                }
+            }
+            if (latestTimeMs >= timeMs) {
                 break;
             }
-            position = extent.lastPosition();
+            position = isTimeValid ? extent.lastPosition() : position;
         }
         return position;
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.archive.rebuild;
 
+import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.hub.archive.audit.HistorySums;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
@@ -36,7 +37,6 @@ final class RebuildCommands {
     private final HistorySums unreportedSums = new HistorySums();
     private final List<SupplierCharge> charges = new ArrayList<>();
     private final List<Intent> acceptedIntents = new ArrayList<>();
-    private final Map<String, Long> maxSequenceByTill = new TreeMap<>();
 
     /** {@code sessions} are the store's, in shard order. {@code seed} lacks its tills. */
     RebuildCommands(List<SessionView> sessions, StoreSeed seed) {
@@ -48,17 +48,10 @@ final class RebuildCommands {
 
     /** Returns the commands in shard order. */
     List<RebuildStore> readHistory(ArchiveStorage storage, List<Extent> extents) throws IOException {
-        for (Extent extent : extents) {
-            storage.readHeader(extent)
-                    .getTillsList()
-                    .forEach(range -> maxSequenceByTill.merge(range.getTill(), range.getMaxSequence(), Math::max));
-        }
         for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
-        StoreSeed.Builder fullSeed = seed.toBuilder();
-        maxSequenceByTill.forEach((till, sequence) ->
-                fullSeed.addTills(TillRange.newBuilder().setTill(till).setMaxSequence(sequence)));
+        StoreSeed.Builder fullSeed = seed.toBuilder().addAllTills(Block.listHighestSequences(storage.readHeaders(extents)));
         List<HistorySums> sumsByShard =
                 Stream.generate(HistorySums::new).limit(sessions.size()).toList();
         unreportedSums.addToShards(sumsByShard);

@@ -154,7 +154,7 @@ public final class ArchiveStorage {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
-            return writeFiles(history, () -> List.of(BlockEncoder.createPrunedBlock(store, 0, position)))
+            return writeFiles(history, () -> List.of(BlockEncoder.createPrunedBlock(0, position, readHeaders(oldFiles))))
                     .thenCompose(_ -> loop.runInBackground(() -> {
                         for (Extent file : oldFiles.subList(1, oldFiles.size())) {
                             files.deleteBlock(store, file.afterPosition());
@@ -201,6 +201,15 @@ public final class ArchiveStorage {
         } catch (IOException e) {
             throw reportCorruption(extent, e);
         }
+    }
+
+    /** Blocking and thread-safe. */
+    public List<BlockHeader> readHeaders(List<Extent> extents) throws IOException {
+        List<BlockHeader> headers = new ArrayList<>();
+        for (Extent extent : extents) {
+            headers.add(readHeader(extent));
+        }
+        return headers;
     }
 
     private static void checkCoverage(BlockHeader header, Extent extent) throws MalformedBlockException {
