@@ -1,5 +1,6 @@
 package com.valmere.escrow.directory;
 
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardDirectory.class);
+    private static final long DELETION_RETRY_DELAY_MS = 5_000;
 
     private final EventLoop loop;
     private final int shard;
@@ -69,13 +71,22 @@ final class ShardDirectory {
         return lastWrite;
     }
 
+    /** Completes once the deletion is durable. A failed one is repeated, and later writes wait for it. */
     CompletableFuture<Boolean> clear() {
         view = ShardView.EMPTY;
-        lastWrite = lastWrite.thenCompose(_ -> write(() -> {
-            log.deleteAllFiles();
-            return false;
-        }));
+        lastWrite = lastWrite.thenCompose(_ -> deleteAllFiles());
         return lastWrite;
+    }
+
+    private CompletableFuture<Boolean> deleteAllFiles() {
+        view = ShardView.EMPTY;
+        return write(() -> {
+                    log.deleteAllFiles();
+                    return true;
+                })
+                .thenCompose(isDeleted -> isDeleted
+                        ? CompletableFuture.completedFuture(true)
+                        : Futures.createTimer(loop, DELETION_RETRY_DELAY_MS).thenCompose(_ -> deleteAllFiles()));
     }
 
     private CompletableFuture<Boolean> write(Callable<Boolean> change) {

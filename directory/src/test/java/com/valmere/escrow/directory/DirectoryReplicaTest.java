@@ -1,5 +1,10 @@
 package com.valmere.escrow.directory;
 
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
@@ -193,6 +198,27 @@ class DirectoryReplicaTest {
         awaitCurrentIndex(LEADER);
 
         assertNoAllowanceIsOlderThanIndex(LEADER, accountKeys);
+    }
+
+    @Test
+    void clearCompletesOnlyOnceTheFilesAreDeleted() throws IOException {
+        simulator = new Simulator(1, 1);
+        NodeContext context = simulator.getHost(LEADER).start();
+        AtomicInteger deletionCount = new AtomicInteger();
+        InvocationHandler failFirstDeletion = (_, method, arguments) -> {
+            if (method.getName().equals("delete") && deletionCount.incrementAndGet() == 1) {
+                throw new IOException("injected failure");
+            }
+            return method.invoke(context.disk(), arguments);
+        };
+        Disk disk = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
+        ShardDirectory directory = new ShardDirectory(context.loop(), disk, 1);
+        simulator.await(directory.append(SegmentEncoder.encode(0, 7, new long[] {1L << 32}, new long[] {500})));
+        assertThat(disk.listFiles()).isNotEmpty();
+
+        simulator.await(directory.clear());
+
+        assertThat(disk.listFiles()).isEmpty();
     }
 
     @Test
