@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.session;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -40,7 +41,7 @@ final class ReplySender {
     private final PeerBatcher batcher;
     private final int windowSizeBytes;
     private final ArrayDeque<StoreLink> pushQueue = new ArrayDeque<>();
-    private long unappliedSizeBytes;
+    private AtomicLong unappliedSizeBytes = new AtomicLong();
     private long budgetBytes = MAX_BURST_SIZE_BYTES;
     private long budgetUpdatedAtMs;
 
@@ -54,7 +55,7 @@ final class ReplySender {
     }
 
     DirectiveWindow createWindow() {
-        return new DirectiveWindow(sizeBytes -> unappliedSizeBytes += sizeBytes);
+        return new DirectiveWindow(unappliedSizeBytes::addAndGet);
     }
 
     /** Renews the sender's lease, so this node must have confirmed its leadership since the report arrived. */
@@ -83,8 +84,10 @@ final class ReplySender {
         }
     }
 
-    void cancelPushes() {
+    /** Forgets all links. A late reply may still use one, so their windows keep the old counter. */
+    void discardLinks() {
         pushQueue.clear();
+        unappliedSizeBytes = new AtomicLong();
     }
 
     void resendIfOverdue(StoreLink link, long nowMs) {
@@ -110,7 +113,7 @@ final class ReplySender {
     }
 
     private boolean isWithinLimits() {
-        return budgetBytes > 0 && unappliedSizeBytes < CHAIN_WINDOW_SIZE_BYTES / context.shardCount();
+        return budgetBytes > 0 && unappliedSizeBytes.get() < CHAIN_WINDOW_SIZE_BYTES / context.shardCount();
     }
 
     private void drainPushQueue() {

@@ -72,9 +72,8 @@ public final class SessionService {
     }
 
     private void discardSoftState() {
-        links.values().forEach(link -> link.window.rewind());
         links.clear();
-        replySender.cancelPushes();
+        replySender.discardLinks();
     }
 
     private StoreLink getLink(int store) {
