@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * randomness, and no I/O but its {@link RecordFile}. Confined to the node's event loop.
  */
 public final class Ledger implements StateMachine<CommandResult> {
+    public static final int COMMAND_FORMAT_VERSION = 1;
     public static final long TICK_INTERVAL_MS = 100;
 
     private final int shardNumber;
@@ -46,12 +47,18 @@ public final class Ledger implements StateMachine<CommandResult> {
     }
 
     @Override
-    public CommandResult apply(long index, ByteString command) {
+    public CommandResult apply(long index, ByteString bytes) {
+        LedgerCommand command;
         try {
-            return apply(index, LedgerCommand.parseFrom(command));
+            command = LedgerCommand.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the ledger command at index " + index + " is malformed", e);
         }
+        if (command.getFormatVersion() != COMMAND_FORMAT_VERSION) {
+            throw new IllegalStateException("the ledger command at index " + index + " has format version "
+                    + command.getFormatVersion() + ", expected " + COMMAND_FORMAT_VERSION);
+        }
+        return apply(index, command);
     }
 
     public CommandResult apply(long index, LedgerCommand command) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.routing;
 
+import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.replication.Replica;
@@ -70,10 +71,10 @@ public final class CommandSubmitter {
 
     private CompletableFuture<CommandResult> submitToLog(LedgerCommand command) {
         long startMs = loop.getMonotonicTimeMs();
-        // Concatenated messages decode as one, which dates the command without copying it.
-        LedgerCommand time =
-                LedgerCommand.newBuilder().setTimeMs(loop.getWallTimeMs()).build();
-        return replica.submit(command.toByteString().concat(time.toByteString()))
+        // Concatenated messages decode as one, which adds these fields without copying the command.
+        LedgerCommand suffix =
+                LedgerCommand.newBuilder().setFormatVersion(Ledger.COMMAND_FORMAT_VERSION).setTimeMs(loop.getWallTimeMs()).build();
+        return replica.submit(command.toByteString().concat(suffix.toByteString()))
                 .thenApply(result -> {
                     commitDurations.accept((loop.getMonotonicTimeMs() - startMs) / 1_000.0);
                     scheduleNotification();

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.Compensation;
@@ -15,6 +17,17 @@ import org.junit.jupiter.api.Test;
 /** The golden file holds an overrun, implicit shares, an account and a cut-off store. Every release must open it. */
 class LedgerFormatTest {
     private static final long ACCOUNT = Keys.ofAccount("42");
+
+    @Test
+    void aVersion1CommandAppliesAndAnotherVersionHaltsTheNode() {
+        Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
+
+        ledger.apply(1, ByteString.fromHex("5a0208077801"));
+
+        assertThat(ledger.getStores()).containsExactly(7);
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087802")))
+                .hasMessage("the ledger command at index 2 has format version 2, expected 1");
+    }
 
     @Test
     void aVersion1SnapshotOpensWhole() throws IOException {
