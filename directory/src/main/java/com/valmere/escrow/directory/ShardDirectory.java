@@ -1,9 +1,9 @@
 package com.valmere.escrow.directory;
 
-import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

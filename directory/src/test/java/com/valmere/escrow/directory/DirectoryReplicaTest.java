@@ -1,12 +1,9 @@
 package com.valmere.escrow.directory;
 
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.valmere.escrow.runtime.NodeContext;
-import com.valmere.escrow.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -14,6 +11,8 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -211,7 +211,8 @@ class DirectoryReplicaTest {
             }
             return method.invoke(context.disk(), arguments);
         };
-        Disk disk = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
+        Disk disk = (Disk)
+                Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
         ShardDirectory directory = new ShardDirectory(context.loop(), disk, 1);
         simulator.await(directory.append(SegmentEncoder.encode(0, 7, new long[] {1L << 32}, new long[] {500})));
         assertThat(disk.listFiles()).isNotEmpty();

@@ -7,7 +7,6 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

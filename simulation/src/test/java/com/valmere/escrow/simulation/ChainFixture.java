@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.HubSettings;
@@ -18,6 +17,7 @@ import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreSettings;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -89,7 +89,8 @@ abstract class ChainFixture {
     }
 
     void shiftWallClocks(List<NodeId> nodes, int dayCount) {
-        nodes.forEach(node -> simulator.getHost(node).shiftWallClock(Duration.ofDays(dayCount).toMillis()));
+        nodes.forEach(node ->
+                simulator.getHost(node).shiftWallClock(Duration.ofDays(dayCount).toMillis()));
     }
 
     long pruneHistory(int retentionDays) {

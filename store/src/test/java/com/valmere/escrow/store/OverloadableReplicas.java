@@ -14,9 +14,11 @@ record OverloadableReplicas(Replica.Factory factory, BooleanSupplier isOverloade
     @SuppressWarnings("unchecked")
     public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
         Replica<R> replica = factory.startReplica(stateMachine);
-        InvocationHandler handler = (_, method, arguments) -> method.getName().equals("submit") && isOverloaded.getAsBoolean()
-                ? CompletableFuture.failedFuture(new OverloadedException("the command queue is full"))
-                : method.invoke(replica, arguments);
-        return (Replica<R>) Proxy.newProxyInstance(Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, handler);
+        InvocationHandler handler =
+                (_, method, arguments) -> method.getName().equals("submit") && isOverloaded.getAsBoolean()
+                        ? CompletableFuture.failedFuture(new OverloadedException("the command queue is full"))
+                        : method.invoke(replica, arguments);
+        return (Replica<R>)
+                Proxy.newProxyInstance(Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, handler);
     }
 }

@@ -72,8 +72,10 @@ public final class CommandSubmitter {
     private CompletableFuture<CommandResult> submitToLog(LedgerCommand command) {
         long startMs = loop.getMonotonicTimeMs();
         // Concatenated messages decode as one, which adds these fields without copying the command.
-        LedgerCommand suffix =
-                LedgerCommand.newBuilder().setFormatVersion(Ledger.COMMAND_FORMAT_VERSION).setTimeMs(loop.getWallTimeMs()).build();
+        LedgerCommand suffix = LedgerCommand.newBuilder()
+                .setFormatVersion(Ledger.COMMAND_FORMAT_VERSION)
+                .setTimeMs(loop.getWallTimeMs())
+                .build();
         return replica.submit(command.toByteString().concat(suffix.toByteString()))
                 .thenApply(result -> {
                     commitDurations.accept((loop.getMonotonicTimeMs() - startMs) / 1_000.0);

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.session;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Answers reports and pushes new directives, normally at once. Three limits apply when there are many, as after a

@@ -1,9 +1,9 @@
 package com.valmere.escrow.hub.ledger;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.SliceView;

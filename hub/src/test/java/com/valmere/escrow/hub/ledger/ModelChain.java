@@ -74,7 +74,9 @@ final class ModelChain {
 
     CommandResult apply(LedgerCommand.Builder builder) {
         index++;
-        LedgerCommand command = builder.setFormatVersion(Ledger.COMMAND_FORMAT_VERSION).setTimeMs(index * 10).build();
+        LedgerCommand command = builder.setFormatVersion(Ledger.COMMAND_FORMAT_VERSION)
+                .setTimeMs(index * 10)
+                .build();
         followers.forEach(follower -> follower.apply(index, command.toByteString()));
         return ledger.apply(index, command);
     }

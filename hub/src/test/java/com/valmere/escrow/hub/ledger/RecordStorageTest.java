@@ -1,8 +1,5 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.wire.QueryResult;
-import com.valmere.escrow.runtime.Network;
-import com.valmere.escrow.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.ActionProgress;
@@ -14,8 +11,11 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.runtime.Network;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,13 +91,19 @@ class RecordStorageTest {
     void aPageOfLargeActionsFitsOneMessage() {
         int actionCount = 10_000;
         String text = "€".repeat(Limits.MAX_TEXT_LENGTH);
-        addCharges(actionCount, SupplierCharge.newBuilder().setTill("€".repeat(Limits.MAX_TILL_LENGTH)).setSupplier(text).setReference(text));
+        addCharges(
+                actionCount,
+                SupplierCharge.newBuilder()
+                        .setTill("€".repeat(Limits.MAX_TILL_LENGTH))
+                        .setSupplier(text)
+                        .setReference(text));
 
         List<Long> ids = new ArrayList<>();
         QueryResult result = QueryResult.newBuilder().setNext(0).build();
         while (result.hasNext()) {
             Page.Builder page = Page.newBuilder().setAfter(result.getNext()).setLimit(actionCount);
-            result = chain.ledger.query(LedgerQuery.newBuilder().setListActions(page).build());
+            result = chain.ledger.query(
+                    LedgerQuery.newBuilder().setListActions(page).build());
             assertThat(result.getSerializedSize()).isLessThan(Network.MAX_MESSAGE_SIZE_BYTES);
             result.getActionsList().forEach(action -> ids.add(action.getId()));
         }

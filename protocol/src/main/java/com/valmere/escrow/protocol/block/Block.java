@@ -1,8 +1,5 @@
 package com.valmere.escrow.protocol.block;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +10,9 @@ import com.valmere.escrow.protocol.wire.Chunk;
 import com.valmere.escrow.protocol.wire.Fetch;
 import com.valmere.escrow.protocol.wire.TillRange;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A range of one store's history, with verified checksums. Immutable.
@@ -106,10 +106,14 @@ public final class Block {
     public static List<TillRange> listHighestSequences(List<BlockHeader> headers) {
         Map<String, Long> sequenceByTill = new TreeMap<>();
         for (BlockHeader header : headers) {
-            header.getTillsList().forEach(range -> sequenceByTill.merge(range.getTill(), range.getMaxSequence(), Math::max));
+            header.getTillsList()
+                    .forEach(range -> sequenceByTill.merge(range.getTill(), range.getMaxSequence(), Math::max));
         }
         return sequenceByTill.entrySet().stream()
-                .map(entry -> TillRange.newBuilder().setTill(entry.getKey()).setMaxSequence(entry.getValue()).build())
+                .map(entry -> TillRange.newBuilder()
+                        .setTill(entry.getKey())
+                        .setMaxSequence(entry.getValue())
+                        .build())
                 .toList();
     }
 

@@ -58,7 +58,10 @@ public final class BlockEncoder {
     public static Block createPrunedBlock(long afterPosition, long lastPosition, List<BlockHeader> headers) {
         BlockEncoder encoder = new BlockEncoder(headers.getFirst().getStore(), afterPosition);
         encoder.header.setIsPruned(true).addAllTills(Block.listHighestSequences(headers));
-        headers.stream().map(BlockHeader::getLastTimeMs).filter(timeMs -> timeMs != 0).forEach(encoder.header::setLastTimeMs);
+        headers.stream()
+                .map(BlockHeader::getLastTimeMs)
+                .filter(timeMs -> timeMs != 0)
+                .forEach(encoder.header::setLastTimeMs);
         Block block = encoder.finish(lastPosition);
         if (block.getBytes().size() > Block.MAX_SIZE_BYTES) {
             throw new IllegalArgumentException(encoder.header.getTillsCount() + " tills do not fit one pruned block");

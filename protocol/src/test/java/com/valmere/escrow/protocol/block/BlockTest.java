@@ -109,8 +109,7 @@ class BlockTest {
     void keepsAPrunedRangeApartFromTheOperationsAroundIt() throws IOException {
         List<RecordedOperation> operations = new RandomOperations(4).createOperations(30);
         Block before = encodeBlock(0, operations.subList(0, 10));
-        Block pruned =
-                BlockEncoder.createPrunedBlock(0, operations.get(19).position(), List.of(before.getHeader()));
+        Block pruned = BlockEncoder.createPrunedBlock(0, operations.get(19).position(), List.of(before.getHeader()));
         Block after = encodeBlock(pruned.getLastPosition(), operations.subList(20, 30));
 
         List<Block> merged = BlockMerger.merge(List.of(before, pruned, after), 0, after.getLastPosition());
@@ -120,7 +119,9 @@ class BlockTest {
                 .map(Block::getAfterPosition)
                 .containsExactly(0L, before.getLastPosition(), pruned.getLastPosition());
         assertThat(decodeBlocks(merged)).isEqualTo(decodeBlocks(List.of(before, after)));
-        assertThat(merged.get(1).getHeader().getTillsList()).isNotEmpty().isEqualTo(pruned.getHeader().getTillsList());
+        assertThat(merged.get(1).getHeader().getTillsList())
+                .isNotEmpty()
+                .isEqualTo(pruned.getHeader().getTillsList());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation.archive;
 
-import java.util.function.LongFunction;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -12,6 +11,7 @@ import com.valmere.escrow.store.history.HistorySource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -40,9 +40,7 @@ final class FakeEventLog implements HistorySource {
     @Override
     public void readOperations(long afterPosition, long endPosition, Consumer<RecordedOperation> consumer) {
         readPositionCount += endPosition - afterPosition;
-        listSalePositions(afterPosition, endPosition)
-                .mapToObj(operationFactory)
-                .forEach(consumer);
+        listSalePositions(afterPosition, endPosition).mapToObj(operationFactory).forEach(consumer);
     }
 
     static LongStream listSalePositions(long afterPosition, long endPosition) {

@@ -1,14 +1,14 @@
 package com.valmere.escrow.simulation.archive;
 
-import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.RecordedOperation;
-import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;

@@ -1,16 +1,16 @@
 package com.valmere.escrow.hub.archive.audit;
 
-import com.valmere.escrow.protocol.wire.BlockHeader;
-import java.time.Duration;
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +65,8 @@ public final class Pruner {
             BlockHeader header = storage.readHeader(extent);
             if (header.getOperationCount() > 0 || header.getIsPruned()) {
                 for (long recordedAtMs : List.of(header.getFirstTimeMs(), header.getLastTimeMs())) {
-                    isTimeValid = recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
+                    isTimeValid = recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS
+                            && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
                     latestTimeMs = isTimeValid ? Math.max(latestTimeMs, recordedAtMs) : latestTimeMs;
                 }
             }

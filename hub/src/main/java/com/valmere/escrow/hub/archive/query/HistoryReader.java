@@ -124,7 +124,8 @@ public final class HistoryReader {
 
     private OperationPage scanExtents(OperationQuery query, List<Extent> extents) throws IOException {
         if (!query.hasTill()) {
-            return scanner.readPage(extents, query.getAfterPosition(), query.getLimit(), OperationScanner.MAX_PAGE_SIZE_BYTES);
+            return scanner.readPage(
+                    extents, query.getAfterPosition(), query.getLimit(), OperationScanner.MAX_PAGE_SIZE_BYTES);
         }
         Identity identity = new Identity(query.getTill(), query.getSequence());
         return new OperationPage(scanner.findOperations(extents, Set.of(identity)), false);

@@ -1,14 +1,13 @@
 package com.valmere.escrow.hub.archive.query;
 
-import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.Skus;
-import java.util.Objects;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,9 @@ public final class OperationScanner {
         String operationText = switch (request.operation()) {
             case Operation.SupplierCharge charge -> charge.supplier();
             case Operation.VoidSale voidSale -> voidSale.original().till();
-            case Operation.Return saleReturn when saleReturn.original() != null -> saleReturn.original().identity().till();
+            case Operation.Return saleReturn
+            when saleReturn.original() != null ->
+                saleReturn.original().identity().till();
             default -> "";
         };
         int characterCount = request.identity().till().length()

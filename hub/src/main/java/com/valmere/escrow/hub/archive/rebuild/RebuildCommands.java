@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.rebuild;
 
-import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.hub.archive.audit.HistorySums;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
@@ -13,18 +12,16 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
-import com.valmere.escrow.protocol.wire.TillRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,7 +48,8 @@ final class RebuildCommands {
         for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
-        StoreSeed.Builder fullSeed = seed.toBuilder().addAllTills(Block.listHighestSequences(storage.readHeaders(extents)));
+        StoreSeed.Builder fullSeed =
+                seed.toBuilder().addAllTills(Block.listHighestSequences(storage.readHeaders(extents)));
         List<HistorySums> sumsByShard =
                 Stream.generate(HistorySums::new).limit(sessions.size()).toList();
         unreportedSums.addToShards(sumsByShard);

@@ -154,7 +154,8 @@ public final class ArchiveStorage {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
-            return writeFiles(history, () -> List.of(BlockEncoder.createPrunedBlock(0, position, readHeaders(oldFiles))))
+            return writeFiles(
+                            history, () -> List.of(BlockEncoder.createPrunedBlock(0, position, readHeaders(oldFiles))))
                     .thenCompose(_ -> loop.runInBackground(() -> {
                         for (Extent file : oldFiles.subList(1, oldFiles.size())) {
                             files.deleteBlock(store, file.afterPosition());
