@@ -35,8 +35,8 @@ needs 25,600 sales between two of them. At 17 KB a sale, eden must hold 435 MB.
 | Recent outcomes are read from the buffer or the open file | Lookups fell from 9% of the loop to 2.9% |
 | Parser buffers for each thread | From 4.4% of the I/O threads to 0.5% |
 | **The optimizing compiler starts early** | Quiet, 5 to 10 s into the load: from 38,400, 44,400 and 45,400/s at p99 14 to 17 ms, to 66,900/s at 9.9 ms |
-| A young generation of 256 MiB, not 64 | Quiet: from 66,900-72,800/s to 74,200-77,800; p99 from 8.7-9.9 ms to 8.4-8.7 |
-| 400 MiB, not 128 | Quiet: from 44,800 and 46,400/s to 53,900; p99 from 12.9-13.6 ms to 11.4 |
+| A young generation of 256 MiB, not 64 (with a tenuring threshold of 1) | Quiet: from 66,900-72,800/s to 74,200-77,800; p99 from 8.7-9.9 ms to 8.4-8.7 |
+| 400 MiB, not 128 (without class unloading) | Quiet: from 44,800 and 46,400/s to 53,900; p99 from 12.9-13.6 ms to 11.4 |
 | Inlining limits of 120 and 800 bytes, not 70 and 500 | Quiet: from 44,800 and 46,400/s to 49,700. The JVM's own limits gave 50,900. At 33/s it cost 1 to 2 MiB, and 1 to 2 s of CPU once |
 | The thread that sends a receipt encodes it | The loop fell from 19.2 to 18.3 µs and the I/O threads rose by 2, in alternating windows of one run; throughput rose by 1% |
 | A digest for each thread, cached routes, a direct time format | They took 1.6%, under 1% and under 1% of the leader's loop at 33/s; the gain is below the noise |
