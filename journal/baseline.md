@@ -71,3 +71,35 @@ One run of `99e7717`, with seed 316295413 and two rounds of each fault. The long
 ```sh
 escrow bench failover --items 20000 --rounds 2 --warmup-s 4 --fault-s 1.5
 ```
+
+## With the optimizing compiler at the real rate
+
+`v0.1.0` against `f05c6f3`, in three alternating rounds on such a VM, each with `errors=0`. Valkey ran in the first round only.
+
+```sh
+escrow bench store --warmup-s 9 --duration-s 60 --saturated-s 1   # f05c6f3 also had --peers
+escrow bench peak --stores 6 --items 20000 --warmup-s 12 --duration-s 10 --prefetch on
+escrow bench failover --items 20000 --rounds 2 --warmup-s 4 --fault-s 1.5
+```
+
+| | `v0.1.0` | `f05c6f3` | PostgreSQL | Valkey |
+|---|---|---|---|---|
+| `store` seeds | 582748341, 485066533, 397213264 | 453258155, 920179262, 462439319 | | |
+| p50 at 33/s, ms | 1.86, 2.01, 1.72 | 1.63, 1.58, 1.61 | 2.49, 2.51, 2.43 | 2.13 |
+| p99, ms | 5.01, 6.02, 4.52 | 4.53, 3.83, 4.37 | 3.99, 3.96, 3.89 | 42.2 |
+| p99.9, ms | 8.0, 12.3, 8.1 | 81.6, 55.7, 29.1 | 23.4, 12.3, 5.7 | 119 |
+| The floor's p99, ms | 1.74, 1.85, 1.91 | 1.67, 1.44, 1.59 | | |
+| p99 over the floor's | 2.89, 3.26, 2.36 | 2.72, 2.67, 2.75 | | |
+| CPU for each sale, ms | 4.29, 4.19, 3.74 | 2.63, 2.17, 2.32 | 2.30, 2.27, 2.22 | 1.63 |
+| Largest node's PSS, MiB | 192, 199, 200 | 106, 105, 105 | | |
+| `peak` seeds | 700043316, 742910174, 888801339 | 50715915, 992956392, 762035948 | | |
+| p50, ms | 4.23, 3.92, 3.80 | 4.52, 3.60, 3.18 | | |
+| p99, ms | 11.6, 10.2, 10.9 | 11.6, 10.1, 8.0 | | |
+| `failover` seeds | 671414147, 974176091, 581572767 | 338286268, 162286577, 525738169 | | |
+| Longest gap after a kill, ms | 150, 162, 267 | 67, 77, 63 | | |
+| After a pause, ms | 619, 752, 489 | 261, 260, 273 | | |
+| Longest covered sale after a kill, ms | 175, 188, 275 | 353, 309, 256 | | |
+| After a pause, ms | 621, 749, 492 | 339, 370, 567 | | |
+
+The p99.9 at 33/s, which is the second or third slowest sale, is worse than the baseline's in every round, and so is the longest wait after a
+kill in two. The `peak` runs measure nodes that are still compiling.

@@ -32,3 +32,15 @@ closed connection, and 167 to 202 ms after a pause. The follower after the leade
 - **A fixed election timeout.** With 500 ms fsyncs, candidates time out before any vote is durable. The timeout now doubles.
 - **Comparing the shortest recent fsyncs.** With three slow disks, the leader handed over to a follower that had not yet
   measured its own. The leader's shortest is now compared with the follower's longest.
+
+## A cold leader
+
+In `bench failover` a covered sale sometimes waited 1.0 to 1.5 s, although no gap exceeded 350 ms. The first suspect was a lost
+forwarded request. It is a backlog: the new leader has never run the leader's code, and on four shared cores it cannot serve
+1,000 sales a second until that is compiled. At 200 a second the longest wait was 282 ms after a kill and 358 ms after a pause,
+and on 32 idle cores 256 to 567 ms at 1,000. Method profiles in the AOT cache did not prevent it (1.4 and 1.5 s).
+
+A new leader also took 110 to 260 ms to connect to its hub, verifying the certificate in cold code on its event loop. That now runs on
+another thread. On four cores its gain was within the noise: median gaps of 152 and 257 ms after a kill and a pause, against 140 and 283.
+
+A shorter timeout would add margin after a pause. It was not tried, because 200 ms leaves an idle leader only 125 ms for a full collection.

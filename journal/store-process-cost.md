@@ -4,6 +4,8 @@ A full chain has 5,400 store processes. The goals for each are 100 MiB PSS and a
 CPU a sale at 33 sales a second. With the serial collector and otherwise default options, a node with 400,000 items took
 171 MiB, and nearly half of its CPU time went to the JIT compilers.
 
+The choices below of method profiles and of a deferred C2 were later reversed: see [real-rate-latency.md](real-rate-latency.md).
+
 **Method.** One local chain, in which each store ran a different set of options, all at once under the same load: 33
 ten-line sales a second each, with 400,000 items. The VM (32 cores) was shared, with a load average of 30 to 120. So the
 rows of one table compare with each other, but CPU times are higher than on a quiet machine, and latencies said nothing.
