@@ -17,7 +17,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExcessReturnFinder {
     private static final long ROUND_INTERVAL_MS = 1_000;
-    /** About 100 MB. An older sale without an excess is forgotten, so its later returns are checked on their own. */
+    /** About 130 MB. An older sale without an excess is forgotten, so its later returns are checked on their own. */
     private static final int MAX_ORIGINAL_COUNT = 250_000;
 
     private static final int MAX_WAITING_READ_COUNT = 64;
@@ -53,7 +52,7 @@ public final class ExcessReturnFinder {
     private final ArchiveStorage storage;
     private final long incarnation;
     private final TaskQueue rounds = new TaskQueue(1);
-    private final SequencedMap<OriginalSale, List<Reversal>> reversalsByOriginal = new LinkedHashMap<>();
+    private final SequencedMap<OriginalSale, Set<Reversal>> reversalsByOriginal = new LinkedHashMap<>();
     private final SequencedMap<Integer, Backlog> backlogByStore = new LinkedHashMap<>();
     private final Long2ObjectSortedMap<ExcessReturn> excessById = new Long2ObjectAVLTreeMap<>();
 
@@ -76,16 +75,13 @@ public final class ExcessReturnFinder {
     public void addReversals(List<Reversal> batch) {
         for (Reversal reversal : batch) {
             OriginalSale original = getOriginal(reversal);
-            List<Reversal> reversals = reversalsByOriginal.computeIfAbsent(original, this::listExcessReversals);
-            if (!reversals.contains(reversal)) {
-                reversals.add(reversal);
-                // A store checks each void itself.
-                if (reversals.size() > 1 || !reversal.getIsVoid()) {
-                    backlogByStore
-                            .computeIfAbsent(original.store(), _ -> new Backlog())
-                            .changed
-                            .add(original.identity());
-                }
+            Set<Reversal> reversals = reversalsByOriginal.computeIfAbsent(original, this::copyExcessReversals);
+            // A store checks each void itself.
+            if (reversals.add(reversal) && (reversals.size() > 1 || !reversal.getIsVoid())) {
+                backlogByStore
+                        .computeIfAbsent(original.store(), _ -> new Backlog())
+                        .changed
+                        .add(original.identity());
             }
             if (reversalsByOriginal.size() > MAX_ORIGINAL_COUNT) {
                 reversalsByOriginal.pollFirstEntry();
@@ -102,8 +98,8 @@ public final class ExcessReturnFinder {
                 .toList());
     }
 
-    private List<Reversal> listExcessReversals(OriginalSale original) {
-        return new ArrayList<>(excessById
+    private Set<Reversal> copyExcessReversals(OriginalSale original) {
+        return new LinkedHashSet<>(excessById
                 .getOrDefault(computeId(original), ExcessReturn.getDefaultInstance())
                 .getReversalsList());
     }
@@ -156,7 +152,7 @@ public final class ExcessReturnFinder {
     }
 
     private void checkOriginal(OriginalSale original, @Nullable Operation operation) {
-        List<Reversal> reversals = reversalsByOriginal.getOrDefault(original, listExcessReversals(original));
+        Set<Reversal> reversals = reversalsByOriginal.getOrDefault(original, copyExcessReversals(original));
         ExcessReturn excess =
                 computeExcess(computeId(original), operation instanceof Operation.Sale sale ? sale : null, reversals);
         if (excess.getItemKeysCount() > 0 || excess.getPoints() > 0) {
@@ -166,7 +162,7 @@ public final class ExcessReturnFinder {
         }
     }
 
-    private static ExcessReturn computeExcess(long id, Operation.@Nullable Sale sale, List<Reversal> reversals) {
+    private static ExcessReturn computeExcess(long id, Operation.@Nullable Sale sale, Set<Reversal> reversals) {
         Long2LongAVLTreeMap excessByItem = new Long2LongAVLTreeMap();
         Long2LongAVLTreeMap excessByAccount = new Long2LongAVLTreeMap();
         for (Reversal reversal : reversals) {
