@@ -34,3 +34,15 @@ a few bytes of ledger state for each key that the pruned history touched.
 The first version opened claims in the rebuild command. In a test of restored hubs, store 1's payment with a gift card
 was merged before store 2's issue of that card, and the member got a compensation for a debt that never existed. Claims now
 wait for the new store's first report.
+
+## Pruning and wrong clocks
+
+A prune first trusted each block's last time. A clock that went back made new sales old, and one time in the future
+stopped pruning until that date.
+
+| Age from | Verdict |
+|---|---|
+| The hub's receipt time | Needs a new file, which a hub with a replaced disk lacks, so that hub could prune nothing for a whole retention period. |
+| The store's times, without those that go backward or lie in the future | Chosen: it reads only the headers. It cannot detect a clock that was behind from the store's first operation. |
+
+The pruned block's header keeps each till's highest sequence. Without it, a rebuilt store applied a pruned sale again.

@@ -35,3 +35,16 @@ delivery that the shard had not seen.
 
 Sold-out markers are replicated state, not the leader's, so that a refusal in a flash sale takes one commit. A store
 lifts a marker itself when it books stock; otherwise the sale right after a delivery would be refused.
+
+## An old copy of a store
+
+Comparing positions and epochs missed a copy that sold past the cursor during a cut: it reconnected, and its sales
+below the cursor were skipped without a warning.
+
+| The shard keeps | Verdict |
+|---|---|
+| A running hash of the log | Costs every sale, and a report of an older range would need the hash at its end. |
+| A hash of the event at the cursor | Chosen: 5 bytes in a report and in a reply, and one read of the log per reconnection. An outcome holds the request's fingerprint and its time, so a copy's event differs even if a till repeats the request. |
+
+The check precedes the report window. After it, a report that was already due could start at the cursor, and replace the
+fingerprint before the store had committed that it is superseded.
