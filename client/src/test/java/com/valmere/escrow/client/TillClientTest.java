@@ -66,8 +66,10 @@ class TillClientTest {
     }
 
     @Test
-    void requestTimeoutAfterALostReplyIsRetried() throws IOException {
-        TillClient client = createClient(LONG_TIMEOUT, DROP_CONNECTION, createHandler(408, "{}"), ACCEPT);
+    void requestTimeoutIsRetried() throws IOException {
+        HttpHandler timeOut = createHandler(408, "{}");
+        TillClient client =
+                createClient(LONG_TIMEOUT, exchange -> (receivedBodies.size() < 8 ? timeOut : ACCEPT).handle(exchange));
 
         assertThat(client.submit(IDENTITY, SALE)).isEqualTo(ACCEPTED);
     }
