@@ -64,6 +64,12 @@ A leader has 105 MiB in `bench store`, so the goal of 100 is missed; one reached
 leader's memory, 30 MiB is heap, 25 the AOT cache, 20 code, and 3 to 8 direct buffers. Not tried: sharing the native libraries, which
 each process extracts for itself (3 MiB).
 
+## The start got slower
+
+A follower with 400,000 items, restarted on four cores, was ready after 2.4 to 2.6 s at `f05c6f3`, against 1.7 to 1.8 s at `cd65587`.
+The goal of 2 s is missed. In a later series at 2.8 to 3.0 s, restoring C1's inlining gave 2.6 to 2.7, and restoring method profiles
+(from a short training) 2.5 to 2.8. The rest is unexplained; C2's early work and the other commits in between were not separated.
+
 ## What did not work
 
 - **Training the AOT cache with C2,** so that nodes compile the sale path at their start from recorded profiles. Nodes compiled 2,000

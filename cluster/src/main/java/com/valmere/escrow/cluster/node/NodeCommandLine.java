@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md has what each
- * option gains.
+ * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md and
+ * journal/real-rate-latency.md have what each option gains.
  */
 public final class NodeCommandLine {
     private static final List<String> JAVA_COMMAND = List.of(
