@@ -164,6 +164,25 @@ class HubDecisionTest {
         assertThat(store.post("/v1/sales", sale).status()).isEqualTo(201);
     }
 
+    @Test
+    void aRetiredStoreReportsARefusalOnlyOnceItIsArchived() {
+        store.addItem("milk", 5);
+        store.hubs.shards.forEach(shard -> store.hubs.pushDirectives(
+                shard, Directive.newBuilder().setRetirement(Retirement.getDefaultInstance())));
+        store.waitForDirectives();
+        long retirementPosition =
+                store.get("/v1/status").body().required("position").asLong();
+
+        store.hubs.isArchiving = false;
+        store.postOperation("/v1/sales", createBasket("milk", 1));
+        store.simulator.runFor(10_000);
+        assertThat(store.hubs.shards).allMatch(shard -> shard.mergedPosition <= retirementPosition);
+
+        store.hubs.isArchiving = true;
+        store.simulator.runFor(10_000);
+        assertThat(store.hubs.shards).allMatch(shard -> shard.mergedPosition == retirementPosition + 1);
+    }
+
     /** The operator stops a store's nodes once its retirement is acknowledged, which may be during recovery. */
     @Test
     void aRetiredStoreHandsItsQueuedChargesOverBeforeItAcknowledges() {

@@ -167,6 +167,7 @@ public final class HubLink {
     /** Learns the position that two hubs have fsynced. */
     public void handleArchived(long position) {
         progress.advanceArchivedPosition(position);
+        reporter.advanceArchivedPosition(position);
         links.forEach(this::finishRecoveryIfDone);
     }
 

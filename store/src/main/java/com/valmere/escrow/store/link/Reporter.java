@@ -35,6 +35,9 @@ final class Reporter {
         boolean isDue;
         boolean isBuilding;
 
+        /** The last epoch in which a report said that the store is retired. */
+        long retirementEpoch = -1;
+
         Stream(int shard, long mergedPosition) {
             this.shard = shard;
             this.window = new ReportWindow(mergedPosition);
@@ -52,6 +55,7 @@ final class Reporter {
     private final List<Stream> streams;
     private boolean isFlushScheduled;
     private long tickCount;
+    private long archivedPosition;
 
     Reporter(NodeContext context, StoreState state, Committer committer, LinkResources resources) {
         this.context = context;
@@ -73,6 +77,10 @@ final class Reporter {
 
     ReportWindow getWindow(int shard) {
         return streams.get(shard - 1).window;
+    }
+
+    void advanceArchivedPosition(long position) {
+        archivedPosition = Math.max(archivedPosition, position);
     }
 
     /** Sends a report as soon as the window allows. It is partial if the session is partitioned. */
@@ -152,7 +160,11 @@ final class Reporter {
         boolean isBacklogReady = true;
         for (Stream stream : streams) {
             long eventCount = getBacklog(stream);
-            boolean isReady = stream.isDue && !stream.isBuilding && stream.window.isOpen() && eventCount >= 0;
+            boolean isReady = stream.isDue
+                    && !stream.isBuilding
+                    && stream.window.isOpen()
+                    && eventCount >= 0
+                    && !isWaitingForArchive(stream);
             if (eventCount > settings.maxRegularEventCount()) {
                 isBacklogReady &= isReady;
             }
@@ -167,6 +179,15 @@ final class Reporter {
         if (isBacklogReady || isTick) {
             buildInBackground(backlog);
         }
+    }
+
+    /**
+     * A retired store still logs refusals, and may be stopped for good at any time. An audit waits for the history of
+     * every merged position, so such a store reports only what is archived.
+     */
+    private boolean isWaitingForArchive(Stream stream) {
+        return stream.retirementEpoch == state.getSession(stream.shard).getEpoch()
+                && archivedPosition < state.getLog().getPosition();
     }
 
     /** Negative if the shard has merged more than this node has logged, which happens to a deposed leader. */
@@ -216,6 +237,9 @@ final class Reporter {
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard));
+            }
+            if (session.isLive() && session.isRetired()) {
+                stream.retirementEpoch = session.getEpoch();
             }
             builder.addReport(report);
             stream.isDue = false;
