@@ -10,19 +10,19 @@ start varied by a third with the other cores' load, so a difference below 15% sa
 ## Where the time went
 
 The first guess was that tests wait for the protocol's timers, and that more of them should run at once. It was wrong:
-the two cores were idle for 8% of the run. The goal is a budget of 1,200 CPU-seconds, and the run used twice that.
+the two cores were idle for 9% of the run. The goal is a budget of 1,200 CPU-seconds, and the run used twice that.
 
-| Process | Before, CPU s | After the changes below, except the last |
+| Process | Before, CPU s | After all but the last kept change |
 |---|---|---|
-| Nodes: 170 starts, and their work | over 1,100 | 930 |
-| Test JVMs, of which the simulation is 190 | 460 | 460 |
+| Nodes: 170 to 180 starts, and their work | 1,190 | 930 |
+| Test JVMs, of which the simulation is 190 | 470 | 460 |
 | Maven: javac, Error Prone, the formatter | 430 | 210 |
 | AOT training runs | 170 | 35 |
-| `escrow` commands | over 90 | 120 |
-| Link proxies | over 85 | 60 |
+| `escrow` commands | 110 | 120 |
+| Link proxies | 90 | 60 |
 | Wall time | 24:04 | 17:56 |
 
-The first column's sampling ended 75 s before its run.
+With the last change, and tests that start 21 more nodes, the run took 17:43.
 
 ## Changes
 
@@ -39,12 +39,12 @@ The first column's sampling ended 75 s before its run.
 | Less inlining and later compilation in tests' processes | 10% to 30% of a node's start, in a noisy comparison | Yes |
 | The serial collector for tests' hubs; no huge pages; no replay of the training | Within the noise | No |
 | The optimizing compiler for the simulation | 150 s, against 110: compiling took 40% of the CPU | No |
-| Error Prone on Maven's own class path, loaded once and not for each of 30 compilations | About 55 CPU s | No: the jars must exist before Maven starts |
+| Error Prone on Maven's own class path, loaded once and not for each of 30 compilations | About 70 CPU s | No: the jars must exist before Maven starts |
 | A dynamic class archive for `escrow` | 1.9 to 1.3 CPU s a command, but the first takes 3.7 and it printed errors | No |
 
 A node's start is 2 CPU-seconds alone and up to 3.5 among 30 others, and its profile is flat: a quarter each for C1, the
 main thread (half of that is TLS), and the first messages in the interpreter. So the goal is out of reach while the tests
-start 170 processes. Fewer shards or restarts would change what the fault tests cover, and leaving the slowest tests to
+start 190 processes. Fewer shards or restarts would change what the fault tests cover, and leaving the slowest tests to
 CI would hide them from a contributor. Neither was done.
 
 ## The demo
@@ -65,6 +65,7 @@ node that had not started yet.
 Reading the range is not enough, because tuned servers make every port from 1,024 ephemeral. A reservation now also binds
 each port with `SO_REUSEADDR`, without listening. Linux never picks a bound port for an outgoing connection, and a server
 can still listen on it. Ports below the range are tried first, because closed connections fragment the others.
+With every port ephemeral, the whole test command then had no port conflict.
 
 ## Holding a store in recovery
 
@@ -72,3 +73,15 @@ can still listen on it. Ports below the range are tried first, because closed co
 slower link lapses the lease. A backlog on a narrow link is still a duration. The test now uses a state: its redemption in
 the cut opens a claim, which waits for the member's home store. That store is cut off, on a chain whose sessions never
 time out, until the requests are answered. The cost is one more chain.
+
+## A bug that the slow machine found
+
+One of two runs failed in `RunbookTest`: `prune` waited for a position of a retired store that no hub had archived. The
+first guess, that `store retire` returned before the last sale was archived, was wrong. The test's till tried one more sale
+after the retirement, the store logged that refusal, a report merged it, and the nodes stopped before the next upload.
+Waiting longer in the command cannot help, since a till may ask at any time.
+
+Logging no refusal at a retired store failed the simulation at seeds 4 and 11: P1 promises that a retry gets the same
+outcome and that another body is a conflict. So the refusal is logged, and a store that has reported its retirement sends
+further reports only while its whole log is archived. The first report of a new leader or a new epoch does not wait; if
+the nodes stop within a second of that, `store retire --lost` ends the history.
