@@ -2,9 +2,6 @@ package com.valmere.escrow.protocol;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * Names an item's stock, an account's points or a gift card's balance by one {@code long}.
@@ -67,12 +64,7 @@ public final class Keys {
 
     /** Returns a 62-bit hash of {@code code}. No API lists these, because a search for any of many is feasible. */
     public static long ofGiftCard(String code) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(code.getBytes(StandardCharsets.UTF_8));
-            return GIFT_CARD_PREFIX | ByteBuffer.wrap(digest).getLong();
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK provides SHA-256", e);
-        }
+        return GIFT_CARD_PREFIX | ByteBuffer.wrap(Sha256.computeDigest(code)).getLong();
     }
 
     public static int getShard(long key, int shardCount) {

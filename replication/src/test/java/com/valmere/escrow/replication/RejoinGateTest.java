@@ -7,6 +7,7 @@ import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
@@ -215,7 +216,7 @@ class RejoinGateTest {
         for (String name : source.listFiles()) {
             DiskFile file = target.openFile(name);
             file.truncate(0);
-            file.write(0, ByteBuffer.wrap(Directories.readAllBytes(source.openFile(name))));
+            file.write(0, ByteBuffer.wrap(DiskFiles.readAllBytes(source.openFile(name))));
         }
     }
 }

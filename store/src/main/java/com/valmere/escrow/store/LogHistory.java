@@ -1,10 +1,10 @@
 package com.valmere.escrow.store;
 
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.store.history.HistorySource;
 import com.valmere.escrow.store.log.LogReader;
-import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.Outcome;

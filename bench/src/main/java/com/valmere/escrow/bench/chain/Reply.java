@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.chain;
 
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
@@ -20,9 +21,8 @@ public record Reply(int status, byte[] body, boolean isReplayed, boolean hasWait
         return status / 100 == 2;
     }
 
-    /** Returns whether the outcome is unknown, so that the same request must be sent again. */
     public boolean isRetryable() {
-        return status == 429 || status >= 500;
+        return HttpResponse.isRetryable(status);
     }
 
     public JsonNode parseBody() {

@@ -27,9 +27,8 @@ public record ApiResponse(URI url, int status, HttpHeaders headers, byte[] body)
         return status / 100 == 2;
     }
 
-    /** Returns whether the outcome is unknown, so that the same request must be sent again. */
     public boolean isRetryable() {
-        return status == 429 || status >= 500;
+        return HttpResponse.isRetryable(status);
     }
 
     /** Returns the JSON body of a 2xx response, and throws a {@link CommandException} for any other. */

@@ -1,14 +1,13 @@
 package com.valmere.escrow.cluster.config;
 
+import com.valmere.escrow.cluster.process.LockFile;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.Address;
 import com.valmere.escrow.transport.security.CertifiedKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -33,10 +32,6 @@ import java.util.stream.Collectors;
  */
 public record DeploymentDirectory(Path root) {
     private static final String CREDENTIALS_FILE = "credentials.json";
-
-    interface Change<T> {
-        T apply() throws IOException;
-    }
 
     private interface NodeWriter {
         void writeFiles(NodePlacement node) throws IOException;
@@ -120,15 +115,8 @@ public record DeploymentDirectory(Path root) {
         return root.resolve("ca.pem");
     }
 
-    <T> T applyLocked(Change<T> change) throws IOException {
-        Path lockFile = Files.createDirectories(root).resolve("deployment.lock");
-        // A file lock excludes other processes only.
-        synchronized (DeploymentDirectory.class) {
-            try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                    var _ = channel.lock()) {
-                return change.apply();
-            }
-        }
+    <T> T applyLocked(LockFile.Change<T> change) throws IOException {
+        return new LockFile(Files.createDirectories(root), "deployment.lock").applyLocked(change);
     }
 
     /** Saves {@code secrets}, then issues new credentials to {@code nodes}. */

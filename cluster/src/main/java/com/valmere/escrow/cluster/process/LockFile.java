@@ -20,6 +20,10 @@ public final class LockFile {
         void run() throws IOException;
     }
 
+    public interface Change<T> {
+        T apply() throws IOException;
+    }
+
     public LockFile(Path directory, String name) throws IOException {
         file = directory.toRealPath().resolve(name);
         threadLock = THREAD_LOCKS.computeIfAbsent(file, _ -> new ReentrantLock());
@@ -31,14 +35,20 @@ public final class LockFile {
     }
 
     public void runLocked(Action action) throws IOException {
-        if (threadLock.isHeldByCurrentThread()) {
+        applyLocked(() -> {
             action.run();
-            return;
+            return true;
+        });
+    }
+
+    public <T> T applyLocked(Change<T> change) throws IOException {
+        if (threadLock.isHeldByCurrentThread()) {
+            return change.apply();
         }
         threadLock.lock();
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = channel.lock()) {
-            action.run();
+            return change.apply();
         } finally {
             threadLock.unlock();
         }

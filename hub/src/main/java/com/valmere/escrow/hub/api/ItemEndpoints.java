@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.json.StrictJsonReader;
@@ -36,7 +37,7 @@ final class ItemEndpoints {
             return new Slice(
                     view.getStore(),
                     view.getHeld(),
-                    StoreEndpoints.toMode(view.getMode()).getApiName(),
+                    ModeCodec.decodeMode(view.getMode()).getApiName(),
                     view.getHasAppliedDirectives());
         }
     }

@@ -13,8 +13,8 @@ import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.json.Field;
-import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -72,14 +72,6 @@ final class StoreEndpoints {
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
         routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, this::fenceStore);
         routes.add("GET", "/v1/links", Access.READ, _ -> listLinks());
-    }
-
-    static Mode toMode(SessionMode mode) {
-        return switch (mode) {
-            case SESSION_MODE_CONNECTED -> Mode.CONNECTED;
-            case SESSION_MODE_RECOVERY -> Mode.RECOVERY;
-            case SESSION_MODE_PARTITIONED, UNRECOGNIZED -> Mode.PARTITIONED;
-        };
     }
 
     private CompletableFuture<HttpResponse> listStores(HttpRequest request) {
@@ -141,7 +133,7 @@ final class StoreEndpoints {
         // While a store is being opened, some shards have no session for it.
         boolean isOpenAtAllShards = sessions.size() == shards.count();
         Mode mode = sessions.stream()
-                .map(session -> isOpenAtAllShards ? toMode(session.getMode()) : Mode.PARTITIONED)
+                .map(session -> isOpenAtAllShards ? ModeCodec.decodeMode(session.getMode()) : Mode.PARTITIONED)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         long mergedPosition = sessions.stream()

@@ -17,9 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.ByteArrayBuilder;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Writes operations as the API shows them. The {@code Fields} methods write members into an object that the caller has
@@ -27,10 +25,6 @@ import tools.jackson.core.util.JsonRecyclerPools;
  */
 public final class OperationWriter {
     /** The default pool of buffers is one deque, for which all threads contend. */
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .build();
-
     private static final long MS_PER_MINUTE = 60_000;
 
     private final LongFunction<String> skuOfKey;
@@ -58,7 +52,7 @@ public final class OperationWriter {
     /** Returns, as UTF-8, the JSON value that {@code valueWriter} writes. */
     public static byte[] encodeValue(Consumer<JsonGenerator> valueWriter) {
         ByteArrayBuilder output = new ByteArrayBuilder();
-        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+        try (JsonGenerator json = JsonStreams.FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
             valueWriter.accept(json);
         }
         return output.toByteArray();

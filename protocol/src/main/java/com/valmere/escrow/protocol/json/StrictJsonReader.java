@@ -10,8 +10,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamContext;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Reads typed values from one JSON document, without coercion. Each {@code read} method consumes the value at the
@@ -19,10 +17,6 @@ import tools.jackson.core.util.JsonRecyclerPools;
  */
 public final class StrictJsonReader {
     /** The default pool of buffers is one queue, for which the I/O threads would contend. */
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .build();
-
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
 
     private final JsonParser parser;
@@ -36,7 +30,7 @@ public final class StrictJsonReader {
 
     /** Runs {@code rootReader} at the first token of {@code body}, and checks that nothing follows the root value. */
     public static void readDocument(byte[] body, Consumer<StrictJsonReader> rootReader) {
-        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+        try (JsonParser parser = JsonStreams.FACTORY.createParser(ObjectReadContext.empty(), body)) {
             StrictJsonReader reader = new StrictJsonReader(parser);
             try {
                 parser.nextToken();

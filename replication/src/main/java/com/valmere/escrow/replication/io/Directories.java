@@ -1,20 +1,12 @@
 package com.valmere.escrow.replication.io;
 
 import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.runtime.DiskFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 
-/** Operations on whole files and directories. */
+/** Operations on all files of a directory. */
 public final class Directories {
     private Directories() {}
-
-    public static byte[] readAllBytes(DiskFile file) throws IOException {
-        byte[] bytes = new byte[Math.toIntExact(file.getSize())];
-        file.read(0, ByteBuffer.wrap(bytes));
-        return bytes;
-    }
 
     /** Moves every file durably, and replaces files of the same name. */
     public static void moveFiles(Disk source, Disk target) throws IOException {

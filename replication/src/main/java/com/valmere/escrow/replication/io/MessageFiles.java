@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,7 @@ public final class MessageFiles {
         ByteBuffer buffer = ByteBuffer.allocate(HEADER_SIZE_BYTES + message.getSerializedSize());
         buffer.putInt(0).putInt(VERSION).put(message.toByteArray()).flip();
         buffer.putInt(0, computeChecksum(buffer.array()));
-        String temporaryName = name + ".tmp";
-        directory.delete(temporaryName);
-        try (DiskFile file = directory.openFile(temporaryName)) {
-            file.write(0, buffer);
-            file.sync();
-        }
-        directory.move(temporaryName, directory, name);
-        directory.syncDirectory();
+        DiskFiles.replaceFile(directory, name, name + ".tmp", file -> file.write(0, buffer));
     }
 
     /** Returns null if the file is absent or damaged. */
@@ -38,7 +32,7 @@ public final class MessageFiles {
         }
         byte[] bytes;
         try (DiskFile file = directory.openFile(name)) {
-            bytes = Directories.readAllBytes(file);
+            bytes = DiskFiles.readAllBytes(file);
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_SIZE_BYTES || buffer.getInt() != computeChecksum(bytes)) {

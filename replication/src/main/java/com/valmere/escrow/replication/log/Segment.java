@@ -3,10 +3,10 @@ package com.valmere.escrow.replication.log;
 import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.wire.LogRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -47,18 +47,13 @@ final class Segment implements Closeable {
 
     /** Creates an empty segment atomically and durably. */
     static Segment create(Disk directory, int number, int sizeBytes) throws IOException {
-        String temporaryName = "segment.tmp";
-        directory.delete(temporaryName);
-        try (DiskFile file = directory.openFile(temporaryName)) {
+        DiskFiles.replaceFile(directory, formatName(number), "segment.tmp", file -> {
             ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE_BYTES);
             header.putInt(MAGIC).putInt(VERSION).putInt(sizeBytes);
             header.putInt(computeChecksum(header.array(), 0, HEADER_CHECKSUM_OFFSET));
             file.write(0, header.flip());
             writeZeros(file, HEADER_SIZE_BYTES, sizeBytes);
-            file.sync();
-        }
-        directory.move(temporaryName, directory, formatName(number));
-        directory.syncDirectory();
+        });
         Segment segment = new Segment(directory, number);
         segment.preallocatedBytes = sizeBytes;
         return segment;
@@ -71,7 +66,7 @@ final class Segment implements Closeable {
 
     /** Visits every record, and erases a torn tail. */
     void recoverRecords(RecordVisitor visitor) throws IOException {
-        byte[] bytes = Directories.readAllBytes(file);
+        byte[] bytes = DiskFiles.readAllBytes(file);
         parseHeader(bytes);
         while (!isSealed && Frames.isValid(bytes, endOffset)) {
             visitor.visitRecord(this, endOffset, LogRecord.parseFrom(Frames.getPayload(bytes, endOffset)));

@@ -22,6 +22,11 @@ public record HttpResponse(int status, String contentType, Supplier<byte[]> body
         return new HttpResponse(status, JSON, Json.MAPPER.writeValueAsBytes(body), Map.of());
     }
 
+    /** Returns whether {@code status} leaves the outcome unknown, so that the same request must be sent again. */
+    public static boolean isRetryable(int status) {
+        return status == 429 || status >= 500;
+    }
+
     public byte[] body() {
         return bodyEncoder.get();
     }

@@ -1,13 +1,13 @@
 package com.valmere.escrow.store.api;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.log.EventLog;
-import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.Result;

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.directory.AllowanceDirectory;
@@ -52,7 +53,7 @@ final class TillReads {
     }
 
     CompletableFuture<HttpResponse> getOutcome(String till, String sequence) {
-        Identity identity = new Identity(till, parseSequence(sequence));
+        Identity identity = new Identity(till, HttpRequest.parseInteger("sequence", sequence, 0, Long.MAX_VALUE));
         return committer.readState(() -> {
             LogRecord record = state.getLog().findOutcome(identity);
             if (record != null) {
@@ -157,17 +158,5 @@ final class TillReads {
     private long getPartitionedPoints(long accountKey) {
         long allowance = directory.getAllowance(accountKey);
         return state.getPartitionedPoints(accountKey, allowance, directory.getLedgerIndex(state.getShard(accountKey)));
-    }
-
-    private static long parseSequence(String text) {
-        try {
-            long sequence = Long.parseLong(text);
-            if (sequence >= 0) {
-                return sequence;
-            }
-        } catch (NumberFormatException _) {
-            // Reported below.
-        }
-        throw Problem.ofInvalidField("sequence", "must be a non-negative 64-bit integer");
     }
 }

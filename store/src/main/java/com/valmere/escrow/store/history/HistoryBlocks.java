@@ -5,9 +5,9 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -124,9 +124,7 @@ public final class HistoryBlocks {
 
     private Block readBlock(long afterPosition) throws IOException {
         try (DiskFile file = openDirectory().openFile(getFileName(afterPosition))) {
-            ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(file.getSize(), Block.MAX_SIZE_BYTES));
-            file.read(0, bytes);
-            return Block.parse(UnsafeByteOperations.unsafeWrap(bytes.array()));
+            return Block.parse(UnsafeByteOperations.unsafeWrap(DiskFiles.readPrefix(file, Block.MAX_SIZE_BYTES)));
         }
     }
 

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -11,7 +12,6 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
-import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;

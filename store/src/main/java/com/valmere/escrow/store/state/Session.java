@@ -1,8 +1,8 @@
 package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.StoreSeed;
-import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

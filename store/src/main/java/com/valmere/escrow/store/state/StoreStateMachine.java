@@ -2,10 +2,10 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.store.log.LogFiles;
-import com.valmere.escrow.store.log.ModeCodec;
 import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.transport.security;
 
+import com.valmere.escrow.protocol.Sha256;
 import com.valmere.escrow.runtime.NodeId;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -101,7 +102,7 @@ public final class Authenticator {
 
     /** Returns the role of {@code token}, or null for an unknown one. Its timing reveals nothing about valid tokens. */
     public @Nullable TokenRole findTokenRole(String token) {
-        byte[] digest = TokenHash.computeDigest(token);
+        byte[] digest = Sha256.computeDigest(token);
         for (AcceptedToken accepted : tokens) {
             if (MessageDigest.isEqual(digest, accepted.digest())) {
                 return accepted.role();

@@ -7,12 +7,12 @@ import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -52,13 +52,11 @@ final class BlockFiles {
     /** Returns once the block is durable. */
     void writeBlock(Block block) throws IOException {
         String name = formatName(block.getStore(), block.getAfterPosition());
-        try (DiskFile file = directory.openFile(name + TEMPORARY_SUFFIX)) {
-            file.truncate(0);
-            file.write(0, block.getBytes().asReadOnlyByteBuffer());
-            file.sync();
-        }
-        directory.move(name + TEMPORARY_SUFFIX, directory, name);
-        directory.syncDirectory();
+        DiskFiles.replaceFile(
+                directory,
+                name,
+                name + TEMPORARY_SUFFIX,
+                file -> file.write(0, block.getBytes().asReadOnlyByteBuffer()));
     }
 
     void deleteBlock(int store, long afterPosition) throws IOException {
@@ -82,11 +80,8 @@ final class BlockFiles {
         }
     }
 
-    /** Returns the first {@code maxSizeBytes} of {@code file}, or all of a shorter one. */
-    static ByteString readPrefix(DiskFile file, int maxSizeBytes) throws IOException {
-        byte[] bytes = new byte[(int) Math.min(file.getSize(), maxSizeBytes)];
-        file.read(0, ByteBuffer.wrap(bytes));
-        return UnsafeByteOperations.unsafeWrap(bytes);
+    private static ByteString readPrefix(DiskFile file, int maxSizeBytes) throws IOException {
+        return UnsafeByteOperations.unsafeWrap(DiskFiles.readPrefix(file, maxSizeBytes));
     }
 
     private DiskFile openExisting(int store, long afterPosition) throws IOException {

@@ -1,11 +1,13 @@
 package com.valmere.escrow.hub.archive.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -115,7 +117,7 @@ final class Journal {
         try (DiskFile file = directory.openFile(replayedSegment + SUFFIX)) {
             // A killed process may have left unsynced bytes, which are about to be announced as durable.
             file.sync();
-            ByteString rest = BlockFiles.readPrefix(file, Integer.MAX_VALUE);
+            ByteString rest = UnsafeByteOperations.unsafeWrap(DiskFiles.readAllBytes(file));
             while (!rest.isEmpty()) {
                 Block block = Block.parse(rest);
                 onDurable.accept(block);

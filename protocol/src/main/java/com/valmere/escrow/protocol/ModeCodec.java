@@ -1,6 +1,5 @@
-package com.valmere.escrow.store.log;
+package com.valmere.escrow.protocol;
 
-import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.SessionMode;
 
 /** Maps between a {@link Mode} and its form in commands, records and snapshots. */
