@@ -34,7 +34,7 @@ class Response:
 
 
 class Store:
-    """Sends each request to the store's nodes in turn until one gives a final response."""
+    """Sends each request to the store's nodes round-robin until one gives a final response."""
 
     def __init__(self, node_urls: list[str], token: str, timeout_s: float) -> None:
         self._node_urls = itertools.cycle(node_urls)

@@ -59,7 +59,7 @@ final class StoreCommand {
                 names = "--region",
                 paramLabel = "R",
                 converter = Converters.HubNumber.class,
-                description = "The hub that the store prefers, 1 to 3. Default: by store number, in turn.")
+                description = "The hub that the store prefers, 1 to 3. Default: round-robin by store number.")
         private @Nullable Integer requestedRegion;
 
         @Option(

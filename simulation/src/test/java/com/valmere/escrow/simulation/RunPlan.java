@@ -58,7 +58,7 @@ record RunPlan(
         return retiresFirstStore ? 2 : 1;
     }
 
-    static RunPlan draw(long seed) {
+    static RunPlan drawPlan(long seed) {
         RandomGenerator random = new SplittableRandom(seed).split();
         return new RunPlan(
                 random.nextInt(2, 5),

@@ -45,7 +45,7 @@ public final class SeededRun {
     private long digest;
 
     private SeededRun(long seed) {
-        plan = RunPlan.draw(seed);
+        plan = RunPlan.drawPlan(seed);
         simulator = new Simulator(seed, plan.shardCount(), plan.timeouts());
         random = simulator.createRandom();
         model = new ChainModel(plan.storeCount(), plan.shardCount());

@@ -43,7 +43,7 @@ final class SimulatedHttpServer {
         openResponses.add(result);
         loop.execute(() -> {
             try {
-                router.match(method, target)
+                router.findRoute(method, target)
                         .invoke(caseInsensitiveHeaders::get, body, () -> !result.isCancelled())
                         .thenAccept(response -> respond(result, response));
             } catch (Problem problem) {

@@ -4,7 +4,7 @@ import com.valmere.escrow.protocol.Keys;
 import java.util.SplittableRandom;
 
 /**
- * The loyalty accounts of generated traffic, indexed from 0 and assigned to home stores in turn. A store is home to at
+ * The loyalty accounts of generated traffic, indexed from 0 and assigned to home stores round-robin. A store is home to at
  * most as many members as in the full chain; further accounts have no home store.
  */
 public record Members(int accountCount, int storeCount) {

@@ -149,7 +149,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return ioThreadCount > 0;
     }
 
-    /** Returns, in turn, the threads that take sockets off a busy loop. They start at the first call. */
+    /** Returns, round-robin, the threads that take sockets off a busy loop. They start at the first call. */
     public synchronized io.netty.channel.EventLoop selectIoThread() {
         if (ioGroup == null) {
             ioGroup = createGroup(ioThreadCount, "node-io");
@@ -298,13 +298,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         public void run() {
             if (System.nanoTime() - deadlineNs > TIMER_LATENESS_NS) {
                 // The message that would cancel this timeout may be waiting in a socket.
-                future = runAfterInput(this::fire);
+                future = runAfterInput(this::runTask);
             } else {
-                fire();
+                runTask();
             }
         }
 
-        private void fire() {
+        private void runTask() {
             future = null;
             if (intervalMs > 0) {
                 start(intervalMs);

@@ -100,7 +100,7 @@ final class OfflineReplica implements Closeable {
     /**
      * Applies {@code attempt} with the roaming allowance that a leader would add.
      *
-     * @param ageMs how long before the cut the operation is dated, so that no history lies in the future
+     * @param ageMs how long before the cut the operation is dated, so that no timestamp is in the future
      */
     Result applyAttempt(Attempt.Builder attempt, long ageMs) {
         if (attempt.getRequest().getRedeemPoints() > 0) {

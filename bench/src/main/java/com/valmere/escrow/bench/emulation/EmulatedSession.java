@@ -62,7 +62,7 @@ final class EmulatedSession {
         borrows.add(Borrow.newBuilder().setKey(key).setQuantity(quantity).build());
     }
 
-    void partition() {
+    void enterPartitionedMode() {
         mode = SessionMode.SESSION_MODE_PARTITIONED;
     }
 

@@ -65,7 +65,7 @@ public final class EmulatedStore {
         this.gateway = NodeId.ofHub(config.region(), Keys.getHomeShard(store, shardCount));
         network.subscribe(Channel.SESSION, this::handleMessage);
         network.addDisconnectListener(this::handleDisconnect);
-        loop.schedule(store % reportIntervalMs, () -> loop.scheduleRepeatedly(reportIntervalMs, this::tick));
+        loop.schedule(store % reportIntervalMs, () -> loop.scheduleRepeatedly(reportIntervalMs, this::handleTick));
     }
 
     public int getStore() {
@@ -85,19 +85,19 @@ public final class EmulatedStore {
         isSelling = value;
     }
 
-    public void cut() {
+    public void cutLink() {
         isCut = true;
-        sessions.forEach(EmulatedSession::partition);
+        sessions.forEach(EmulatedSession::enterPartitionedMode);
         slices.abandonBorrows();
     }
 
     /** Sells a backlog. The store must be cut off, and ignores its event loop meanwhile, so any thread may call this. */
     public void sellBacklog(int saleCount) {
-        sell(saleCount, BACKLOG_SAMPLE_INTERVAL);
+        sellBaskets(saleCount, BACKLOG_SAMPLE_INTERVAL);
         sessions.forEach(EmulatedSession::finishBacklogPart);
     }
 
-    public void heal() {
+    public void healLink() {
         isCut = false;
     }
 
@@ -105,12 +105,12 @@ public final class EmulatedStore {
         return loop;
     }
 
-    private void tick() {
+    private void handleTick() {
         if (isCut) {
             return;
         }
         dueSaleCount += isSelling ? salesPerReport : 0;
-        sell((int) dueSaleCount, 1);
+        sellBaskets((int) dueSaleCount, 1);
         dueSaleCount %= 1;
         for (int i = 0; i < sessions.size(); i++) {
             if (sessions.get(i).isLive()) {
@@ -122,7 +122,7 @@ public final class EmulatedStore {
         sendReports(_ -> true);
     }
 
-    private void sell(int saleCount, int sampleInterval) {
+    private void sellBaskets(int saleCount, int sampleInterval) {
         for (int i = 0; i < saleCount; i++) {
             if (operations.createOperation(0) instanceof Operation.Sale sale) {
                 slices.applyPoints(sale);

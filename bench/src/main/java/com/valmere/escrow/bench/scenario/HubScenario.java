@@ -42,7 +42,7 @@ public record HubScenario(
             progress.accept("Reporting %.0f sales/s.".formatted(settings.salesPerSecond()));
             EmulatedStores.runOnEach(stores.getAll(), store -> store.setSelling(true));
             chain.sleep(warmup);
-            observe(figures, "", stores.getObservations(), () -> chain.sleep(duration));
+            measurePhase(figures, "", stores.getObservations(), () -> chain.sleep(duration));
             for (int storm = 1; storm <= stormCount; storm++) {
                 progress.accept(figures.toString());
                 runStorm(chain, stores, storm, figures, progress);
@@ -59,15 +59,15 @@ public record HubScenario(
                 stores.getAll().stream().skip((storm - 1L) * sixth).limit(sixth).toList();
         progress.accept("Selling a backlog at %d stores.".formatted(cutStores.size()));
         long cutTimeNs = chain.getTimeNs();
-        EmulatedStores.runOnEach(cutStores, EmulatedStore::cut);
+        EmulatedStores.runOnEach(cutStores, EmulatedStore::cutLink);
         cutStores.parallelStream().forEach(store -> store.sellBacklog(backlogSaleCount));
         chain.sleepUntil(Math.max(chain.getTimeNs(), cutTimeNs + MIN_CUT_DURATION.toNanos()));
 
         progress.accept("Healing them.");
         String prefix = "storm" + storm + "_";
-        observe(figures, prefix, stores.getObservations(), () -> {
+        measurePhase(figures, prefix, stores.getObservations(), () -> {
             long healTimeNs = chain.getTimeNs();
-            EmulatedStores.runOnEach(cutStores, EmulatedStore::heal);
+            EmulatedStores.runOnEach(cutStores, EmulatedStore::healLink);
             waitUntilConnected(new HubApi(chain, 1), cutStores);
             figures.putCount(
                     prefix + "balances_ms",
@@ -75,7 +75,7 @@ public record HubScenario(
         });
     }
 
-    private static void observe(Figures figures, String prefix, Observations observations, Runnable phase) {
+    private static void measurePhase(Figures figures, String prefix, Observations observations, Runnable phase) {
         observations.borrowTimesMs().reset();
         observations.leaseAgesMs().reset();
         observations.expiryCount().reset();

@@ -82,7 +82,7 @@ final class Adjustments {
             if (-removal.getQuantity() > item.getBalance()) {
                 setStatus(item.getKey(), removal, Status.STATUS_INSUFFICIENT_STOCK);
             } else if (shortage <= 0 || supply.liveHolders().isEmpty()) {
-                apply(item, removal);
+                applyAdjustment(item, removal);
             } else {
                 grants.recallQuantity(item, supply.liveHolders(), shortage - supply.expectedRelease());
                 return;
@@ -92,7 +92,7 @@ final class Adjustments {
     }
 
     private void addStock(Item item, Adjustment adjustment) {
-        apply(item, adjustment);
+        applyAdjustment(item, adjustment);
         if (waitingRemovals.containsKey(item.getKey())) {
             return;
         }
@@ -103,7 +103,7 @@ final class Adjustments {
         }
     }
 
-    private void apply(Item item, Adjustment adjustment) {
+    private void applyAdjustment(Item item, Adjustment adjustment) {
         item.addBalance(adjustment.getQuantity(), clock.getElapsedMs());
         item.addAdjusted(adjustment.getQuantity());
         records.addFeedEntry(FeedEntry.newBuilder().setAdjustment(adjustment));

@@ -39,8 +39,8 @@ final class Borrows {
     }
 
     /** Queues a borrow. One that the store already has for the key is replaced, and keeps its queue position. */
-    void add(long key, Session session, long quantity) {
-        add(Borrower.newBuilder()
+    void queueBorrow(long key, Session session, long quantity) {
+        addBorrower(Borrower.newBuilder()
                 .setKey(key)
                 .setStore(session.getStore())
                 .setQuantity(quantity)
@@ -123,7 +123,7 @@ final class Borrows {
             laterShortage -= shortage;
             long surplus = Math.min(policy.getTarget(escrow, session), escrow.getPool() - shortage - laterShortage);
             grants.grantUnits(escrow, session, shortage + Math.max(0, surplus), reclaimable);
-            remove(borrower);
+            removeBorrower(borrower);
         }
         return List.of();
     }
@@ -153,7 +153,7 @@ final class Borrows {
         if (obtainable > 0 || !soldOutMarkers.markIfItem(escrow, session)) {
             session.getDirectives().addDenial(escrow.getKey(), Math.max(obtainable, escrow.getHeld(session)));
         }
-        remove(borrower);
+        removeBorrower(borrower);
     }
 
     private long getTotalShortage(Escrow escrow, List<Borrower> borrowers) {
@@ -180,12 +180,12 @@ final class Borrows {
         return sessions.get(borrower.getStore());
     }
 
-    private void add(Borrower borrower) {
+    private void addBorrower(Borrower borrower) {
         queues.computeIfAbsent(borrower.getKey(), _ -> new Int2ObjectLinkedOpenHashMap<>(1))
                 .put(borrower.getStore(), borrower);
     }
 
-    private void remove(Borrower borrower) {
+    private void removeBorrower(Borrower borrower) {
         queues.get(borrower.getKey()).remove(borrower.getStore());
     }
 
@@ -194,6 +194,6 @@ final class Borrows {
     }
 
     void restoreFrom(LedgerImage image) {
-        image.getBorrowersList().forEach(this::add);
+        image.getBorrowersList().forEach(this::addBorrower);
     }
 }

@@ -163,7 +163,7 @@ final class Grants {
         }
     }
 
-    /** Keeps a rolling storm, in which each store that got reclaimed units is cut off in turn, from reselling them. */
+    /** Keeps a rolling storm, in which each store that got reclaimed units is cut off next, from reselling them. */
     private static long limitOversell(Escrow escrow, long reclaimable) {
         return Math.min(reclaimable, escrow.getOversellLimit());
     }

@@ -56,7 +56,7 @@ final class Rebuilds {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (session.isLive()
-                || session.isRetiring() != session.isRetired()
+                || isAwaitingRetirement(session)
                 || report.getStartPosition() != session.getCursor()
                 || report.getEndPosition() != seed.getPosition()
                 || seed.getEpoch() <= session.getEpoch()) {
@@ -103,5 +103,9 @@ final class Rebuilds {
     private int findUnusedRebuild(Session session) {
         int index = lastIndexByStore.getOrDefault(session.getStore(), -1);
         return index >= 0 && image.getRebuilds(index).getSeed().getEpoch() == session.getEpoch() ? index : -1;
+    }
+
+    private static boolean isAwaitingRetirement(Session session) {
+        return session.isRetiring() && !session.isRetired();
     }
 }

@@ -221,7 +221,7 @@ record ReportMerger(
         if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
             session.getDirectives().addDenial(borrow.getKey(), 0);
         } else if (borrow.getQuantity() > 0) {
-            borrows.add(borrow.getKey(), session, borrow.getQuantity());
+            borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity());
             watchedKeys.markForReview(escrow);
         }
     }

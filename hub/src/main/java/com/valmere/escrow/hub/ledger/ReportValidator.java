@@ -27,42 +27,43 @@ final class ReportValidator implements Consumer<KeySum> {
     }
 
     private void checkReport(Report report, Session session) {
-        require(report.getEndPosition() >= report.getStartPosition(), "end_position", report.getEndPosition());
-        require(
+        checkField(report.getEndPosition() >= report.getStartPosition(), "end_position", report.getEndPosition());
+        checkField(
                 report.getAppliedDirective() <= session.getDirectives().getLastNumber(),
                 "applied_directive",
                 report.getAppliedDirective());
-        require(
+        checkField(
                 report.getCatalogSize() >= 0 && report.getCatalogSize() <= table.getItemCount(),
                 "catalog_size",
                 report.getCatalogSize());
         for (Intent intent : report.getIntentsList()) {
-            require(table.isValidKey(intent.getKey()) && !Keys.isItem(intent.getKey()), "intent key", intent.getKey());
+            checkField(
+                    table.isValidKey(intent.getKey()) && !Keys.isItem(intent.getKey()), "intent key", intent.getKey());
             requireQuantity("intent amount", intent.getAmount());
         }
         for (Borrow borrow : report.getBorrowsList()) {
-            require(table.isValidKey(borrow.getKey()), "borrow key", borrow.getKey());
+            checkField(table.isValidKey(borrow.getKey()), "borrow key", borrow.getKey());
             requireQuantity("borrow quantity", borrow.getQuantity());
         }
         if (KeySumsReader.isWellFormed(report.getSums())) {
             KeySumsReader.forEach(report.getSums(), this);
         } else {
-            require(false, "column length", report.getSums().getKeyDeltasCount());
+            checkField(false, "column length", report.getSums().getKeyDeltasCount());
         }
     }
 
     @Override
     public void accept(KeySum sum) {
-        require(table.isValidKey(sum.key), "key", sum.key);
+        checkField(table.isValidKey(sum.key), "key", sum.key);
         requireQuantity("sum", sum.spent | sum.credited | sum.retained | sum.released | sum.overdraft | sum.unsold);
-        require(sum.retained <= sum.credited, "retained", sum.retained);
+        checkField(sum.retained <= sum.credited, "retained", sum.retained);
     }
 
     private void requireQuantity(String field, long quantity) {
-        require(quantity >= 0 && quantity < Quantities.LIMIT, field, quantity);
+        checkField(quantity >= 0 && quantity < Quantities.LIMIT, field, quantity);
     }
 
-    private void require(boolean isValid, String field, long value) {
+    private void checkField(boolean isValid, String field, long value) {
         if (!isValid && defect.isEmpty()) {
             defect = "the report has an invalid " + field + ": " + value;
         }

@@ -17,7 +17,7 @@ class BorrowingTest {
     @Test
     void everyStoreStartsWithAShareAndPartStaysInThePool() {
         long key = chain.importItem(3_000);
-        chain.converge();
+        chain.runUntilConverged();
 
         assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 500);
         assertThat(chain.getItem(key).getHeld()).isEqualTo(1_500);
@@ -26,27 +26,27 @@ class BorrowingTest {
     @Test
     void aSliceIsRefilledBeforeItRunsOut() {
         long key = chain.importItem(30_000);
-        chain.converge();
+        chain.runUntilConverged();
 
         for (int i = 0; i < 100; i++) {
             assertThat(first.spend(key, 100)).isTrue();
-            chain.converge();
+            chain.runUntilConverged();
         }
     }
 
     @Test
     void aBacklogDoesNotMakeAnItemLookScarce() {
         long key = chain.importItem(600_000);
-        chain.converge();
-        chain.cut(first);
+        chain.runUntilConverged();
+        chain.cutStore(first);
         for (int i = 0; i < 30; i++) {
             second.spend(key, 1);
-            chain.converge();
+            chain.runUntilConverged();
         }
         first.spend(key, 100_000);
 
-        chain.heal(first);
-        chain.converge();
+        chain.healStore(first);
+        chain.runUntilConverged();
 
         assertThat(third.getSlice(key)).isEqualTo(100_000);
     }
@@ -55,9 +55,9 @@ class BorrowingTest {
     void oneStoreSellsTheWholeStockWhereverItLies() {
         long key = chain.addEvenlySplitItem(30);
 
-        assertThat(chain.sell(first, key, 31)).isFalse();
+        assertThat(chain.sellUnits(first, key, 31)).isFalse();
         assertThat(first.denials).containsEntry(key, 30L);
-        assertThat(chain.sell(first, key, 30)).isTrue();
+        assertThat(chain.sellUnits(first, key, 30)).isTrue();
         assertThat(chain.getItem(key).getBalance()).isZero();
     }
 
@@ -66,7 +66,7 @@ class BorrowingTest {
         long key = chain.addEvenlySplitItem(2);
 
         chain.stores.forEach(store -> store.spendOrBorrow(key, 2));
-        chain.converge();
+        chain.runUntilConverged();
 
         assertThat(chain.getItem(key).getSold()).isEqualTo(2);
     }
@@ -74,14 +74,14 @@ class BorrowingTest {
     @Test
     void aSoldOutMarkerIsLiftedWhenStockReturns() {
         long key = chain.importItem(0);
-        chain.converge();
-        chain.sell(first, key, 1);
+        chain.runUntilConverged();
+        chain.sellUnits(first, key, 1);
         assertThat(first.soldOutKeys).containsExactly(key);
 
         second.credit(key, 1, true);
-        chain.converge();
+        chain.runUntilConverged();
 
-        assertThat(chain.sell(first, key, 1)).isTrue();
+        assertThat(chain.sellUnits(first, key, 1)).isTrue();
     }
 
     @Test
@@ -90,15 +90,15 @@ class BorrowingTest {
         first.spend(key, 10);
         chain.dropTraffic(second);
 
-        assertThat(chain.sell(first, key, 4)).isTrue();
+        assertThat(chain.sellUnits(first, key, 4)).isTrue();
     }
 
     @Test
     void liveSlicesAreRecalledBeforeAnyIsReclaimed() {
         long key = chain.addEvenlySplitItem(30);
-        chain.cut(third);
+        chain.cutStore(third);
 
-        assertThat(chain.sell(first, key, 20)).isTrue();
+        assertThat(chain.sellUnits(first, key, 20)).isTrue();
 
         assertThat(chain.getItem(key).getHeld()).isEqualTo(chain.getItem(key).getBalance());
     }
@@ -108,58 +108,58 @@ class BorrowingTest {
         long key = chain.addEvenlySplitItem(30);
         chain.dropTraffic(third);
         chain.expireSession(third);
-        chain.sell(first, key, 20);
-        assertThat(chain.sell(first, key, 1)).isFalse();
+        chain.sellUnits(first, key, 20);
+        assertThat(chain.sellUnits(first, key, 1)).isFalse();
 
         chain.allowReclaim(third);
-        chain.converge();
+        chain.runUntilConverged();
 
-        assertThat(chain.sell(first, key, 10)).isTrue();
+        assertThat(chain.sellUnits(first, key, 10)).isTrue();
     }
 
     @Test
     void aRollingStormStaysWithinTheOversellLimit() {
         long key = chain.addEvenlySplitItem(30);
-        chain.cut(first);
-        chain.cut(second);
+        chain.cutStore(first);
+        chain.cutStore(second);
         chain.apply(LedgerCommand.newBuilder()
                 .setPutItem(PutItem.newBuilder().setSku("item-0").setOversellLimit(4)));
 
-        assertThat(chain.sell(third, key, 15)).isFalse();
-        assertThat(chain.sell(third, key, 14)).isTrue();
-        assertThat(chain.sell(third, key, 1)).isFalse();
+        assertThat(chain.sellUnits(third, key, 15)).isFalse();
+        assertThat(chain.sellUnits(third, key, 14)).isTrue();
+        assertThat(chain.sellUnits(third, key, 1)).isFalse();
     }
 
     @Test
     void aBlockedItemCanBeBorrowedForAWriteOffButIsNeverReclaimed() {
         long key = chain.addEvenlySplitItem(30);
-        chain.cut(third);
+        chain.cutStore(third);
         chain.apply(LedgerCommand.newBuilder()
                 .setPutItem(PutItem.newBuilder().setSku("item-0").setBlocked(true)));
 
-        assertThat(chain.sell(first, key, 21)).isFalse();
-        assertThat(chain.sell(first, key, 20)).isTrue();
+        assertThat(chain.sellUnits(first, key, 21)).isFalse();
+        assertThat(chain.sellUnits(first, key, 20)).isTrue();
     }
 
     @Test
     void aGiftCardIsNeverReclaimed() {
         long key = Keys.ofGiftCard("code");
         first.logIntent(key, 100);
-        chain.converge();
-        assertThat(chain.sell(second, key, 30)).isTrue();
-        chain.cut(first);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(second, key, 30)).isTrue();
+        chain.cutStore(first);
 
-        assertThat(chain.sell(second, key, 70)).isFalse();
+        assertThat(chain.sellUnits(second, key, 70)).isFalse();
     }
 
     @Test
     void aMemberRedeemsTheWholeBalanceWhileTheHomeStoreIsCutOff() {
         long key = Keys.ofAccount("42");
         chain.importAccount(key, 900, 1);
-        chain.converge();
+        chain.runUntilConverged();
         assertThat(first.getSlice(key)).isEqualTo(900);
-        chain.cut(first);
+        chain.cutStore(first);
 
-        assertThat(chain.sell(second, key, 900)).isTrue();
+        assertThat(chain.sellUnits(second, key, 900)).isTrue();
     }
 }

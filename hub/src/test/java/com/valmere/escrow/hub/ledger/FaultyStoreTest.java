@@ -33,15 +33,15 @@ class FaultyStoreTest {
     void slicesWhoseSumOverflowsDoNotHaltTheShard() {
         ModelChain chain = new ModelChain(STORE_COUNT);
         long key = chain.importItem(0);
-        chain.converge();
+        chain.runUntilConverged();
         for (ModelStore store : chain.stores.subList(1, STORE_COUNT)) {
             store.expireLease();
             store.credit(key, Quantities.LIMIT - 1, true);
-            chain.converge();
-            chain.cut(store);
+            chain.runUntilConverged();
+            chain.cutStore(store);
         }
 
-        assertThat(chain.sell(chain.getStore(1), key, 1)).isTrue();
+        assertThat(chain.sellUnits(chain.getStore(1), key, 1)).isTrue();
     }
 
     private static void runSteps(Random random) {
@@ -54,9 +54,9 @@ class FaultyStoreTest {
             switch (random.nextInt(10)) {
                 case 0 -> chain.expireSession(store);
                 case 1 -> chain.allowReclaim(store);
-                case 2 -> chain.tick();
-                case 3 -> chain.adjust(random.nextInt(2), random.nextInt(-500, 500), "key-" + step);
-                default -> chain.merge(createReport(random, chain.ledger.getSession(store.number)));
+                case 2 -> chain.applyTick();
+                case 3 -> chain.adjustStock(random.nextInt(2), random.nextInt(-500, 500), "key-" + step);
+                default -> chain.mergeReport(createReport(random, chain.ledger.getSession(store.number)));
             }
             chain.createReply(store);
         }

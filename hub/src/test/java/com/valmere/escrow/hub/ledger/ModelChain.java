@@ -45,7 +45,7 @@ final class ModelChain {
     ModelChain(int storeCount) {
         ledger = createLedger(storeCount, disk);
         stores = IntStream.rangeClosed(1, storeCount).mapToObj(ModelStore::new).toList();
-        converge();
+        runUntilConverged();
     }
 
     static Ledger createLedger(int storeCount, Disk disk) {
@@ -81,7 +81,7 @@ final class ModelChain {
         return ledger.apply(index, command);
     }
 
-    CommandResult merge(Report report) {
+    CommandResult mergeReport(Report report) {
         return apply(LedgerCommand.newBuilder().setMergeReport(report));
     }
 
@@ -89,7 +89,7 @@ final class ModelChain {
         return ledger.createReply(store.number, 0, Integer.MAX_VALUE).build();
     }
 
-    void tick() {
+    void applyTick() {
         apply(LedgerCommand.newBuilder().setTick(Tick.getDefaultInstance()));
     }
 
@@ -107,7 +107,7 @@ final class ModelChain {
         long key = importItem(0);
         apply(LedgerCommand.newBuilder()
                 .setAdjustItem(createAdjustment(key, stock, "launch-" + key).setIsEvenAllocation(true)));
-        converge();
+        runUntilConverged();
         return key;
     }
 
@@ -119,7 +119,7 @@ final class ModelChain {
                         .addHomeStores(homeStore)));
     }
 
-    CommandResult adjust(long key, long quantity, String idempotencyKey) {
+    CommandResult adjustStock(long key, long quantity, String idempotencyKey) {
         return apply(LedgerCommand.newBuilder().setAdjustItem(createAdjustment(key, quantity, idempotencyKey)));
     }
 
@@ -137,38 +137,38 @@ final class ModelChain {
     }
 
     /** Cuts the store off for longer than the reclaim delay. */
-    void cut(ModelStore store) {
+    void cutStore(ModelStore store) {
         dropTraffic(store);
         store.expireLease();
         expireSession(store);
         allowReclaim(store);
     }
 
-    void heal(ModelStore store) {
+    void healStore(ModelStore store) {
         cutStores.remove(store);
-        converge();
+        runUntilConverged();
     }
 
     /** Sells one basket, with a borrow if needed, and returns whether it was accepted. */
-    boolean sell(ModelStore store, long key, long quantity) {
+    boolean sellUnits(ModelStore store, long key, long quantity) {
         long before = store.balanceChanges.getOrDefault(key, 0L);
         store.spendOrBorrow(key, quantity);
-        converge();
+        runUntilConverged();
         return store.balanceChanges.getOrDefault(key, 0L) < before;
     }
 
     void exchangeMessages(ModelStore store) {
         store.beginRecovery();
-        merge(store.createReport(Integer.MAX_VALUE));
+        mergeReport(store.createReport(Integer.MAX_VALUE));
         store.applyReply(createReply(store));
     }
 
     /** Runs enough round trips and ticks for any borrow or recovery to end. */
-    void converge() {
+    void runUntilConverged() {
         for (int round = 0; round < 16; round++) {
             stores.stream().filter(store -> !cutStores.contains(store)).forEach(this::exchangeMessages);
             if (ledger.needsTick()) {
-                tick();
+                applyTick();
             }
         }
     }

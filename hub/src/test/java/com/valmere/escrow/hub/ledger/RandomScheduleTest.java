@@ -65,8 +65,8 @@ class RandomScheduleTest {
                     chain.followers.add(chain.restoreCopy());
                 }
             }
-            chain.converge();
-            chain.converge();
+            chain.runUntilConverged();
+            chain.runUntilConverged();
             keys.forEach(this::checkConvergence);
             assertThat(ModelChain.serialize(snapshot))
                     .as("a snapshot is frozen")
@@ -89,13 +89,13 @@ class RandomScheduleTest {
             } else if (draw == 115) {
                 keys.add(chain.importItem(random.nextInt(200)));
             } else if (draw > 115 && draw < 120 && Keys.isItem(key)) {
-                chain.adjust(key, hasCredits ? random.nextInt(-20, 20) : -quantity, "key-" + random.nextInt());
+                chain.adjustStock(key, hasCredits ? random.nextInt(-20, 20) : -quantity, "key-" + random.nextInt());
             } else if (draw >= 120 && draw < 200 && hasCuts) {
                 injectTimeout(store, draw % 8);
             } else if (draw >= 200 && draw < 230) {
                 store.beginRecovery();
             } else if (draw >= 230 && draw < 250) {
-                chain.tick();
+                chain.applyTick();
             } else if (draw >= 250 && draw < 430 && !store.isPartitioned()) {
                 network.add(store.createReport(random.nextInt(4) == 0 ? 2 : Integer.MAX_VALUE));
             } else if (draw >= 430 && draw < 600) {
@@ -120,7 +120,7 @@ class RandomScheduleTest {
                 return;
             }
             if (message instanceof Report report) {
-                assertThat(chain.merge(report).getStatus()).isEqualTo(CommandResult.Status.STATUS_OK);
+                assertThat(chain.mergeReport(report).getStatus()).isEqualTo(CommandResult.Status.STATUS_OK);
             } else if (message instanceof Reply reply) {
                 chain.getStore(reply.getStore()).applyReply(reply);
             }
@@ -169,7 +169,7 @@ class RandomScheduleTest {
                 assertThat(compensated).isEqualTo(Math.max(0, -balance));
             }
             if (balance > 0) {
-                assertThat(chain.sell(chain.getStore(1), key, balance))
+                assertThat(chain.sellUnits(chain.getStore(1), key, balance))
                         .as("no unit is stranded")
                         .isTrue();
             }

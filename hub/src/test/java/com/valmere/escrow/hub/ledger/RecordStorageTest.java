@@ -38,17 +38,17 @@ class RecordStorageTest {
     void oldAdjustmentsAreListedAndReplayedAfterARestore() throws IOException {
         int initialSizeBytes = getSnapshotSize();
         for (int i = 0; i < RECORD_COUNT; i++) {
-            chain.adjust(key, 1, LONG_TEXT + i);
+            chain.adjustStock(key, 1, LONG_TEXT + i);
         }
-        chain.converge();
+        chain.runUntilConverged();
         assertThat(getSnapshotSize() - initialSizeBytes).isLessThan(MAX_SNAPSHOT_GROWTH_BYTES);
         Ledger restored = chain.restoreCopy();
         chain.followers.add(restored);
 
-        assertThat(chain.adjust(key, 1, LONG_TEXT + 0))
+        assertThat(chain.adjustStock(key, 1, LONG_TEXT + 0))
                 .returns(Status.STATUS_CREATED, CommandResult::getStatus)
                 .returns(true, CommandResult::getIsReplayed);
-        assertThat(chain.adjust(key, 2, LONG_TEXT + 1).getStatus()).isEqualTo(Status.STATUS_IDEMPOTENCY_CONFLICT);
+        assertThat(chain.adjustStock(key, 2, LONG_TEXT + 1).getStatus()).isEqualTo(Status.STATUS_IDEMPOTENCY_CONFLICT);
 
         // The import is the first entry.
         Page page = Page.newBuilder().setAfter(1).setLimit(2 * RECORD_COUNT).build();
@@ -116,7 +116,7 @@ class RecordStorageTest {
         for (int position = 1; position <= count; position++) {
             report.addSupplierCharges(charge.setPosition(position).build());
         }
-        chain.merge(report.setEndPosition(report.getEndPosition() + count).build());
+        chain.mergeReport(report.setEndPosition(report.getEndPosition() + count).build());
     }
 
     private Status updateAction(long id, int expectedRevision, State state) {

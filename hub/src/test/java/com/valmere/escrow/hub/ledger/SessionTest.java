@@ -25,25 +25,25 @@ class SessionTest {
         store.credit(ACCOUNT, 5, false);
         Report report = store.createReport(Integer.MAX_VALUE);
 
-        chain.merge(report);
-        chain.merge(report);
+        chain.mergeReport(report);
+        chain.mergeReport(report);
 
         assertThat(chain.getBalance(ACCOUNT).getBalance()).isEqualTo(105);
     }
 
     @Test
     void partialReportsSurviveAnEpochAndAreMergedWhole() {
-        chain.cut(store);
+        chain.cutStore(store);
         store.spend(key, 1);
         store.spend(key, 2);
         store.beginRecovery();
-        chain.merge(store.createReport(1));
+        chain.mergeReport(store.createReport(1));
         store.applyReply(chain.createReply(store));
         assertThat(chain.getItem(key).getSold()).isZero();
         store.expireLease();
 
         assertThat(store.createReport(1).getStartPosition()).isEqualTo(1);
-        chain.heal(store);
+        chain.healStore(store);
 
         assertThat(chain.getItem(key).getSold()).isEqualTo(3);
     }
@@ -51,10 +51,10 @@ class SessionTest {
     @Test
     void theFenceCancelsGrantsThatNeverArrived() {
         long lateKey = chain.importItem(1_000);
-        chain.adjust(key, 500, "delivery");
-        chain.cut(store);
+        chain.adjustStock(key, 500, "delivery");
+        chain.cutStore(store);
 
-        chain.heal(store);
+        chain.healStore(store);
 
         assertThat(store.getSlice(key)).isEqualTo(10);
         assertThat(store.getSlice(lateKey)).isEqualTo(250);
@@ -67,19 +67,19 @@ class SessionTest {
                 .setListParkedAccounts(ModelChain.FIRST_PAGE)
                 .build();
         store.credit(ACCOUNT, 40, false);
-        assertThat(chain.sell(store, ACCOUNT, 40)).isFalse();
+        assertThat(chain.sellUnits(store, ACCOUNT, 40)).isFalse();
         assertThat(chain.ledger.query(listParked).getBalancesList()).hasSize(1);
 
         store.logIntent(ACCOUNT, 0);
 
-        assertThat(chain.sell(store, ACCOUNT, 40)).isTrue();
+        assertThat(chain.sellUnits(store, ACCOUNT, 40)).isTrue();
         assertThat(chain.ledger.query(listParked).getBalancesList()).isEmpty();
     }
 
     @Test
     void onlyOneOfTwoRacingSignupsIsAccepted() {
         chain.stores.forEach(each -> each.logIntent(ACCOUNT, 0));
-        chain.converge();
+        chain.runUntilConverged();
 
         assertThat(store.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED);
         assertThat(chain.getStore(2).decisions).containsExactly(Decision.Result.RESULT_ALREADY_EXISTS);
@@ -88,11 +88,11 @@ class SessionTest {
     @Test
     void aLostDecisionIsSentAgainAndAnUnsentIntentExpires() {
         store.logIntent(ACCOUNT, 0);
-        chain.merge(store.createReport(Integer.MAX_VALUE));
+        chain.mergeReport(store.createReport(Integer.MAX_VALUE));
         store.logIntent(Keys.ofAccount("8"), 0);
-        chain.cut(store);
+        chain.cutStore(store);
 
-        chain.heal(store);
+        chain.healStore(store);
 
         assertThat(store.decisions).containsExactly(Decision.Result.RESULT_ACCEPTED, Decision.Result.RESULT_EXPIRED);
     }
@@ -110,7 +110,7 @@ class SessionTest {
         store.spend(key, 1);
         store.credit(99, 1, true);
 
-        assertThat(chain.merge(store.createReport(Integer.MAX_VALUE)).getStatus())
+        assertThat(chain.mergeReport(store.createReport(Integer.MAX_VALUE)).getStatus())
                 .isEqualTo(Status.STATUS_CONFLICT);
         assertThat(chain.getItem(key).getSold()).isZero();
     }
@@ -118,7 +118,7 @@ class SessionTest {
     @Test
     void aRetiredStoreReturnsItsSlices() {
         retireStore(false);
-        chain.converge();
+        chain.runUntilConverged();
 
         assertThat(chain.ledger.getSession(1).getIsRetired()).isTrue();
         assertThat(chain.getItem(key).getHeld()).isEqualTo(10);
@@ -126,12 +126,12 @@ class SessionTest {
 
     @Test
     void salesOfAStoreThatWasRetiredByForceAreStillMergedAndCompensated() {
-        chain.cut(store);
+        chain.cutStore(store);
         store.spend(key, 4);
         retireStore(true);
-        assertThat(chain.sell(chain.getStore(2), key, 20)).isTrue();
+        assertThat(chain.sellUnits(chain.getStore(2), key, 20)).isTrue();
 
-        chain.heal(store);
+        chain.healStore(store);
 
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
     }

@@ -23,7 +23,7 @@ class SettlementTest {
     void anOverrunGetsOneCompensation() {
         oversellItem(7);
 
-        chain.heal(third);
+        chain.healStore(third);
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getStore, Compensation::getQuantity, Compensation::getAction)
@@ -37,7 +37,7 @@ class SettlementTest {
     void aReclaimedSliceThatWasNotSoldIsNoOverrun() {
         oversellItem(0);
 
-        chain.heal(third);
+        chain.healStore(third);
 
         assertThat(chain.getCompensations()).isEmpty();
         assertThat(third.getSlice(key)).isZero();
@@ -47,10 +47,10 @@ class SettlementTest {
     void salesDuringRecoveryJoinTheSameCompensation() {
         oversellItem(7);
         third.beginRecovery();
-        chain.merge(third.createReport(Integer.MAX_VALUE));
+        chain.mergeReport(third.createReport(Integer.MAX_VALUE));
         third.spend(key, 2);
 
-        chain.heal(third);
+        chain.healStore(third);
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
@@ -60,12 +60,12 @@ class SettlementTest {
     @Test
     void aDeliveryRepaysTheDebtBeforeItCanBeSold() {
         oversellItem(7);
-        chain.heal(third);
+        chain.healStore(third);
 
         first.credit(key, 10, true);
 
-        assertThat(chain.sell(first, key, 4)).isFalse();
-        assertThat(chain.sell(first, key, 3)).isTrue();
+        assertThat(chain.sellUnits(first, key, 4)).isFalse();
+        assertThat(chain.sellUnits(first, key, 3)).isTrue();
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(7);
     }
 
@@ -75,7 +75,7 @@ class SettlementTest {
         chain.apply(LedgerCommand.newBuilder()
                 .setPutItem(PutItem.newBuilder().setSku("item-0").setBlocked(true)));
 
-        chain.heal(third);
+        chain.healStore(third);
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getAction)
@@ -87,14 +87,14 @@ class SettlementTest {
     void pointsSpentTwiceBecomeADebtThatEarningsRepay() {
         long account = Keys.ofAccount("7");
         chain.importAccount(account, 100, 1);
-        chain.converge();
-        chain.cut(second);
+        chain.runUntilConverged();
+        chain.cutStore(second);
         second.overdraw(account, 60);
-        chain.sell(first, account, 100);
+        chain.sellUnits(first, account, 100);
 
-        chain.heal(second);
+        chain.healStore(second);
         first.credit(account, 75, false);
-        chain.converge();
+        chain.runUntilConverged();
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
@@ -106,13 +106,13 @@ class SettlementTest {
     void anOverdrawnAccountIsSettledWhenItsCutOffHomeStoreReturnsWithoutUsingIt() {
         long account = Keys.ofAccount("7");
         chain.importAccount(account, 100, 1);
-        chain.converge();
-        chain.cut(first);
-        chain.cut(second);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+        chain.cutStore(second);
         second.overdraw(account, 60);
-        chain.heal(second);
+        chain.healStore(second);
 
-        chain.heal(first);
+        chain.healStore(first);
 
         assertThat(first.getSlice(account)).isLessThanOrEqualTo(40);
         assertThat(chain.getCompensations()).isEmpty();
@@ -120,11 +120,11 @@ class SettlementTest {
 
     @Test
     void aRemovalWaitsForTheUnitsThatItRecalls() {
-        assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_PENDING);
-        chain.converge();
+        assertThat(chain.adjustStock(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_PENDING);
+        chain.runUntilConverged();
 
-        assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_CREATED);
-        assertThat(chain.adjust(key, -24, "damage").getStatus()).isEqualTo(Status.STATUS_IDEMPOTENCY_CONFLICT);
+        assertThat(chain.adjustStock(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_CREATED);
+        assertThat(chain.adjustStock(key, -24, "damage").getStatus()).isEqualTo(Status.STATUS_IDEMPOTENCY_CONFLICT);
         assertThat(chain.getItem(key).getBalance()).isEqualTo(5);
         assertThat(chain.getItem(key).getHeld()).isLessThanOrEqualTo(5);
     }
@@ -132,21 +132,21 @@ class SettlementTest {
     @Test
     void aRemovalOfUnitsThatWereSoldMeanwhileIsRefused() {
         first.spend(key, 10);
-        chain.adjust(key, -25, "damage");
-        chain.converge();
+        chain.adjustStock(key, -25, "damage");
+        chain.runUntilConverged();
 
-        assertThat(chain.adjust(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_INSUFFICIENT_STOCK);
+        assertThat(chain.adjustStock(key, -25, "damage").getStatus()).isEqualTo(Status.STATUS_INSUFFICIENT_STOCK);
         assertThat(chain.getItem(key).getBalance()).isEqualTo(20);
     }
 
     @Test
     void aRemovalBelowACutOffSliceAppliesAndIsCompensatedLater() {
-        chain.cut(third);
-        chain.adjust(key, -26, "damage");
-        chain.converge();
+        chain.cutStore(third);
+        chain.adjustStock(key, -26, "damage");
+        chain.runUntilConverged();
         third.spend(key, 10);
 
-        chain.heal(third);
+        chain.healStore(third);
 
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getQuantity)
@@ -155,8 +155,8 @@ class SettlementTest {
 
     /** The first store sells the whole stock while the third, cut off, sells {@code quantity} of its own slice. */
     private void oversellItem(long quantity) {
-        chain.cut(third);
-        assertThat(chain.sell(first, key, 30)).isTrue();
+        chain.cutStore(third);
+        assertThat(chain.sellUnits(first, key, 30)).isTrue();
         assertThat(third.spend(key, quantity)).isTrue();
     }
 }

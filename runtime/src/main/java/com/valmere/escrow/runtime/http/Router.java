@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Matches requests to endpoints, and turns failures into problem documents. {@link #match} is thread-safe. */
+/** Matches requests to endpoints, and turns failures into problem documents. {@link #findRoute} is thread-safe. */
 public final class Router implements Routes {
     private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
 
     private record Route(String method, String pathTemplate, List<String> segments, Access access, Handler handler) {
-        boolean matches(String[] pathSegments) {
+        boolean matchesPath(String[] pathSegments) {
             if (pathSegments.length != segments.size()) {
                 return false;
             }
@@ -54,7 +54,7 @@ public final class Router implements Routes {
      * @param target the percent-encoded path, with its query string if any
      * @throws Problem with status 404 or 405 if there is none
      */
-    public Match match(String method, String target) {
+    public Match findRoute(String method, String target) {
         Match match = matchByPath.get(target);
         if (match == null || !match.route.method().equals(method)) {
             match = searchRoutes(method, target);
@@ -71,7 +71,7 @@ public final class Router implements Routes {
         String[] pathSegments = path.split("/", -1);
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
-            if (route.matches(pathSegments)) {
+            if (route.matchesPath(pathSegments)) {
                 if (route.method().equals(method)) {
                     return new Match(route, pathSegments, queryStart < 0 ? "" : target.substring(queryStart + 1));
                 }

@@ -45,7 +45,7 @@ public final class Gateways {
         return NodeId.ofHub(homeHub, homeShard);
     }
 
-    /** Returns the other two gateways in turn. */
+    /** Returns the other two gateways in round-robin order. */
     NodeId selectAlternative() {
         do {
             alternativeHub = getNextHub(alternativeHub);

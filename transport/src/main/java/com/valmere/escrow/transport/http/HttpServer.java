@@ -92,7 +92,7 @@ public final class HttpServer {
 
     /** Routes and authorizes a request, and counts it as pending. Throws a {@link Problem} to reject it. */
     Router.Match admitRequest(HttpRequest head) {
-        Router.Match match = router.match(head.method().name(), head.uri());
+        Router.Match match = router.findRoute(head.method().name(), head.uri());
         if (match.getAccess() != Access.PUBLIC) {
             authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), match.getAccess());
         }

@@ -66,8 +66,7 @@ public final class StoreRebuilder {
         return ledger.query(shard, query, false).thenApply(result -> {
             if (result.getSessionsCount() == 0
                     || result.getSessions(0).getStore() != store
-                    || result.getSessions(0).getIsRetiring()
-                            != result.getSessions(0).getIsRetired()) {
+                    || isAwaitingRetirement(result.getSessions(0))) {
                 throw new Problem(404, "unknown_store", "there is no open or retired store " + store);
             }
             if (result.getSessions(0).getMode() != SessionMode.SESSION_MODE_PARTITIONED) {
@@ -124,5 +123,9 @@ public final class StoreRebuilder {
 
     private <T> CompletableFuture<List<T>> forEachShard(IntFunction<CompletableFuture<T>> call) {
         return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount()).mapToObj(call));
+    }
+
+    private static boolean isAwaitingRetirement(SessionView session) {
+        return session.getIsRetiring() && !session.getIsRetired();
     }
 }

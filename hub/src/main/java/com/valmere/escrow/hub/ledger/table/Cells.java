@@ -26,7 +26,7 @@ final class Cells {
 
     /** Returns the address of the store's cell, or {@link #ABSENT}. */
     int find(long table, int store) {
-        int cell = probe(table, store);
+        int cell = probeCell(table, store);
         return cell != ABSENT && getStore(cell) == store ? cell : ABSENT;
     }
 
@@ -39,8 +39,8 @@ final class Cells {
     long insert(long table, int store) {
         int capacity = getCapacity(table);
         boolean isFull = getCount(table) >= (capacity <= MAX_FULL_CAPACITY ? capacity : capacity - capacity / 4);
-        long result = isFull ? grow(table) : table;
-        int cell = probe(result, store);
+        long result = isFull ? growTable(table) : table;
+        int cell = probeCell(result, store);
         memory.set(cell, (long) store << 32);
         return result + (1 << 8);
     }
@@ -79,7 +79,7 @@ final class Cells {
     }
 
     /** Returns the store's cell, else the free cell where it belongs, else {@link #ABSENT}. */
-    private int probe(long table, int store) {
+    private int probeCell(long table, int store) {
         int capacity = getCapacity(table);
         int firstSlot = HashCommon.mix(store);
         for (int step = 0; step < capacity; step++) {
@@ -92,11 +92,11 @@ final class Cells {
         return ABSENT;
     }
 
-    private long grow(long table) {
+    private long growTable(long table) {
         int sizeClass = table == 0 ? 0 : getSizeClass(table) + 1;
-        long grown = (long) allocate(sizeClass) << 32 | (long) getCount(table) << 8 | sizeClass;
+        long grown = (long) allocateTable(sizeClass) << 32 | (long) getCount(table) << 8 | sizeClass;
         forEach(table, cell -> {
-            int target = probe(grown, getStore(cell));
+            int target = probeCell(grown, getStore(cell));
             memory.set(target, memory.get(cell));
             setHeld(target, getHeld(cell));
             memory.set(cell, 0);
@@ -109,7 +109,7 @@ final class Cells {
         return grown;
     }
 
-    private int allocate(int sizeClass) {
+    private int allocateTable(int sizeClass) {
         if (memory.getSize() == 0) {
             memory.append(SIZE_CLASS_COUNT);
         }
