@@ -1,25 +1,7 @@
 package com.valmere.escrow.transport;
 
 import com.valmere.escrow.runtime.EventLoop;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +11,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +30,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private final EventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
+    private final Sockets sockets;
     private final ForkJoinPool backgroundPool;
     private final int ioThreadCount;
     private final BiConsumer<String, Throwable> haltHandler;
@@ -68,8 +50,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     public NettyEventLoop(int maxBackgroundThreadCount, int ioThreadCount, BiConsumer<String, Throwable> haltHandler) {
         this.ioThreadCount = ioThreadCount;
-        this.group = createGroup(1, "node-loop");
+        this.group = Sockets.createGroup(1, "node-loop");
         this.nettyLoop = group.next();
+        this.sockets = new Sockets(group);
         // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
         this.backgroundPool =
                 new ForkJoinPool(maxBackgroundThreadCount, NettyEventLoop::createBackgroundThread, null, true);
@@ -137,6 +120,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return thread;
     }
 
+    public Sockets getSockets() {
+        return sockets;
+    }
+
     public boolean isLoopThread() {
         return nettyLoop.inEventLoop();
     }
@@ -152,7 +139,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** Returns, round-robin, the threads that take sockets off a busy loop. They start at the first call. */
     public synchronized io.netty.channel.EventLoop selectIoThread() {
         if (ioGroup == null) {
-            ioGroup = createGroup(ioThreadCount, "node-io");
+            ioGroup = Sockets.createGroup(ioThreadCount, "node-io");
         }
         return ioGroup.next();
     }
@@ -172,43 +159,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    /**
-     * Binds {@code address}. The returned channel accepts connections once its auto-read option is set. Blocks, so call
-     * it on another thread than the loop's.
-     */
-    public Channel bind(Address address, Consumer<SocketChannel> initializer) throws IOException {
-        InetSocketAddress socketAddress = address.resolve();
-        if (socketAddress.isUnresolved()) {
-            throw new IOException("cannot listen on " + address + ": the host name does not resolve");
-        }
-        ChannelFuture binding = new ServerBootstrap()
-                .group(group)
-                .channelFactory(Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.AUTO_READ, false)
-                .childHandler(createInitializer(initializer))
-                .bind(socketAddress)
-                .awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            String reason = String.valueOf(binding.cause().getMessage());
-            throw new IOException(
-                    reason.contains("already in use")
-                            ? "port " + address.port() + " on " + address.host()
-                                    + " is already in use. Stop the process that listens there, or configure another port."
-                            : "cannot listen on " + address + ": " + reason,
-                    binding.cause());
-        }
-        return binding.channel();
-    }
-
-    public ChannelFuture connect(InetSocketAddress address, Consumer<SocketChannel> initializer) {
-        return new Bootstrap()
-                .group(group)
-                .channelFactory(Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new)
-                .handler(createInitializer(initializer))
-                .connect(address);
-    }
-
     /** Closes every socket, waits for background work and ends the threads. Call it on another thread than the loop's. */
     @Override
     public void close() {
@@ -219,22 +169,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             }
         }
-    }
-
-    private static EventLoopGroup createGroup(int threadCount, String name) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory(name),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    }
-
-    private static ChannelInitializer<SocketChannel> createInitializer(Consumer<SocketChannel> initializer) {
-        return new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(SocketChannel channel) {
-                initializer.accept(channel);
-            }
-        };
     }
 
     private void scheduleDrain() {

@@ -129,7 +129,7 @@ class NettyEventLoopTest {
     void namesAPortThatIsInUse() throws IOException {
         Address address = testLoop.listen(_ -> {});
 
-        assertThatThrownBy(() -> loop.bind(address, _ -> {}))
+        assertThatThrownBy(() -> loop.getSockets().bind(address, _ -> {}))
                 .hasMessageStartingWith("port " + address.port() + " on 127.0.0.1 is already in use");
     }
 

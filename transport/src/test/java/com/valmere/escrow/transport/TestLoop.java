@@ -35,7 +35,7 @@ public final class TestLoop implements AutoCloseable {
         for (int attempt = 1; ; attempt++) {
             Address address = Address.ofLoopback(ThreadLocalRandom.current().nextInt(14_000, 16_000));
             try {
-                loop.bind(address, initializer).config().setAutoRead(true);
+                loop.getSockets().bind(address, initializer).config().setAutoRead(true);
                 return address;
             } catch (IOException e) {
                 if (attempt == MAX_BIND_ATTEMPT_COUNT) {

@@ -58,8 +58,9 @@ final class NodeProcess implements AutoCloseable {
     void start(Function<NodeContext, Node> nodeFactory) throws IOException {
         boolean isTls = !config.httpListenAddress().isLoopback();
         List<Channel> listeners = List.of(
-                loop.bind(config.peerListenAddress(), network::acceptConnection),
-                loop.bind(config.httpListenAddress(), channel -> httpServer.acceptConnection(channel, isTls)));
+                loop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
+                loop.getSockets()
+                        .bind(config.httpListenAddress(), channel -> httpServer.acceptConnection(channel, isTls)));
         NodeContext context = new NodeContext(
                 config.id(),
                 config.settings().shardCount(),

@@ -3,8 +3,16 @@ package com.valmere.escrow.transport.http;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Router;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -54,5 +62,23 @@ final class Exchange {
         byte[] wholeBody = body.length == bodySizeBytes ? body : Arrays.copyOf(body, bodySizeBytes);
         body = EMPTY_BODY;
         return wholeBody;
+    }
+
+    FullHttpResponse encodeResponse(HttpResponse answer) {
+        byte[] body = answer.body();
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(answer.status()),
+                head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
+        message.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, answer.contentType())
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        answer.headers().forEach(message.headers()::add);
+        if (isLast) {
+            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!head.protocolVersion().isKeepAliveDefault()) {
+            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+        return message;
     }
 }

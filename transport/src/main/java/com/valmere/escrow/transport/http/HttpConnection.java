@@ -13,16 +13,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -139,7 +134,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             channel.config().setAutoRead(false);
         }
         if (head.decoderResult().isFailure()) {
-            rejectAndClose(exchange, describeDecoderFailure(head.decoderResult().cause()));
+            rejectAndClose(
+                    exchange,
+                    RequestDecoder.describeFailure(head.decoderResult().cause()));
         } else if (isOverConnectionLimit) {
             rejectAndClose(exchange, HttpServer.createOverloadProblem(limits.maxConnectionCount() + " connections"));
         } else if (HttpUtil.getContentLength(head, 0L) > limits.maxBodySizeBytes()) {
@@ -169,7 +166,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Router.Match match = exchange.match;
         if (content.decoderResult().isFailure()) {
             rejectAndClose(
-                    exchange, describeDecoderFailure(content.decoderResult().cause()));
+                    exchange,
+                    RequestDecoder.describeFailure(content.decoderResult().cause()));
         } else if (match == null || exchange.response != null || match.getAccess() == Access.PUBLIC) {
             // The rest of a rejected request, or a body that could take the buffer space from clients with a token.
         } else if (sizeBytes > limits.maxBodySizeBytes() - exchange.getBodySizeBytes()) {
@@ -241,7 +239,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 exchange = exchanges.peek()) {
             exchanges.remove();
             idleDeadlineMs = loop.getMonotonicTimeMs() + limits.idleTimeoutMs();
-            FullHttpResponse message = encodeResponse(exchange, exchange.response);
+            FullHttpResponse message = exchange.encodeResponse(exchange.response);
             if (exchange.isLast) {
                 closeAfter(channel.write(message));
             } else {
@@ -302,41 +300,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    private static FullHttpResponse encodeResponse(Exchange exchange, HttpResponse response) {
-        byte[] body = response.body();
-        FullHttpResponse message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                exchange.head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
-        message.headers()
-                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        response.headers().forEach(message.headers()::add);
-        if (exchange.isLast) {
-            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else if (!exchange.head.protocolVersion().isKeepAliveDefault()) {
-            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-        }
-        return message;
-    }
-
     private Problem createBodySizeProblem() {
         return new Problem(413, "body_too_large", "the body exceeds " + limits.maxBodySizeBytes() + " bytes")
                 .addMember("limit", limits.maxBodySizeBytes());
-    }
-
-    /** The decoder's own message is left out, because it may quote a token. */
-    private static Problem describeDecoderFailure(Throwable cause) {
-        return switch (cause) {
-            case TooLongHttpLineException _ ->
-                new Problem(
-                        414,
-                        "request_line_too_long",
-                        "the request line exceeds " + HttpLimits.MAX_REQUEST_LINE_SIZE_BYTES + " bytes");
-            case TooLongHttpHeaderException _ ->
-                new Problem(
-                        431, "headers_too_large", "the headers exceed " + HttpLimits.MAX_HEADERS_SIZE_BYTES + " bytes");
-            default -> new Problem(400, "malformed_request", "the request is not valid HTTP/1.1");
-        };
     }
 }

@@ -1,10 +1,13 @@
 package com.valmere.escrow.transport.http;
 
+import com.valmere.escrow.runtime.http.Problem;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -49,5 +52,20 @@ final class RequestDecoder extends HttpRequestDecoder {
         if (!hasUndecodedInput) {
             super.channelReadComplete(context);
         }
+    }
+
+    /** The decoder's own message is left out, because it may quote a token. */
+    static Problem describeFailure(Throwable cause) {
+        return switch (cause) {
+            case TooLongHttpLineException _ ->
+                new Problem(
+                        414,
+                        "request_line_too_long",
+                        "the request line exceeds " + HttpLimits.MAX_REQUEST_LINE_SIZE_BYTES + " bytes");
+            case TooLongHttpHeaderException _ ->
+                new Problem(
+                        431, "headers_too_large", "the headers exceed " + HttpLimits.MAX_HEADERS_SIZE_BYTES + " bytes");
+            default -> new Problem(400, "malformed_request", "the request is not valid HTTP/1.1");
+        };
     }
 }

@@ -85,7 +85,7 @@ final class Dialer {
     }
 
     private void connect(InetSocketAddress socketAddress) {
-        Channel channel = loop.connect(socketAddress, initializer).channel();
+        Channel channel = loop.getSockets().connect(socketAddress, initializer).channel();
         attempts.add(channel);
         channel.closeFuture().addListener(_ -> handleClose(channel));
     }

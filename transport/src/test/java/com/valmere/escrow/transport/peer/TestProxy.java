@@ -24,6 +24,7 @@ final class TestProxy implements AutoCloseable {
             int connection = connectionCount.incrementAndGet();
             client.config().setAutoRead(false);
             testLoop.loop
+                    .getSockets()
                     .connect(target.resolve(), server -> {
                         client.pipeline().addLast(createForwarder(connection, server));
                         server.pipeline().addLast(createForwarder(connection, client));
