@@ -14,6 +14,8 @@ import com.valmere.escrow.runtime.http.Problem;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ final class FeedCursor {
             return new FeedCursor(start);
         }
         FeedPosition state = decodeState(after);
-        if (state.getEntryIdsCount() != 0 && state.getEntryIdsCount() != shardCount) {
+        if (!isInRange(state, shardCount)) {
             throw createCursorProblem();
         }
         if (sources != null
@@ -125,6 +127,18 @@ final class FeedCursor {
         } catch (Problem _) {
             throw Problem.ofInvalidField("sources", "must be \"hub\", a store, or a range of stores such as 1-200");
         }
+    }
+
+    /** Any client can compute the checksum, so the fields need validation too. */
+    private static boolean isInRange(FeedPosition state, int shardCount) {
+        return IntStream.of(state.getFirstStore() - 1, state.getLastStore(), state.getNextStore())
+                        .allMatch(store -> store >= 0 && store <= Limits.MAX_STORE_COUNT)
+                && state.getFirstStore() <= state.getLastStore() + 1
+                && state.getNextStore() <= state.getLastStore()
+                && (state.getEntryIdsCount() == 0 || state.getEntryIdsCount() == shardCount)
+                && state.getEntryTimesMsCount() == state.getEntryIdsCount()
+                && Stream.concat(state.getPositionsList().stream(), state.getEntryIdsList().stream())
+                        .allMatch(value -> value >= 0);
     }
 
     private static String encodeState(ByteString bytes) {

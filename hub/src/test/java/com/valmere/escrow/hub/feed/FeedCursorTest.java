@@ -1,0 +1,56 @@
+package com.valmere.escrow.hub.feed;
+
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.hub.wire.FeedPosition;
+import com.valmere.escrow.runtime.http.Problem;
+import java.util.Base64;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class FeedCursorTest {
+    @Test
+    void acceptsAValidState() {
+        String text = encodeState(createValidState());
+
+        assertThat(FeedCursor.parseCursor(text, null, 1).formatCursor()).isEqualTo(text);
+    }
+
+    /** The checksum is no signature, and the first store decides how many positions a hub allocates. */
+    @ParameterizedTest
+    @MethodSource("listInvalidStates")
+    void refusesAFieldOutOfRangeDespiteACorrectChecksum(FeedPosition.Builder state) {
+        assertThatThrownBy(() -> FeedCursor.parseCursor(encodeState(state), null, 1))
+                .isInstanceOf(Problem.class);
+    }
+
+    private static Stream<FeedPosition.Builder> listInvalidStates() {
+        return Stream.of(
+                createValidState().setFirstStore(-2_000_000_000),
+                createValidState().setLastStore(Integer.MAX_VALUE),
+                createValidState().setNextStore(4),
+                createValidState().setPositions(0, -1),
+                createValidState().setEntryIds(0, -1),
+                createValidState().clearEntryTimesMs());
+    }
+
+    private static FeedPosition.Builder createValidState() {
+        return FeedPosition.newBuilder()
+                .setFirstStore(1)
+                .setLastStore(3)
+                .setNextStore(3)
+                .addPositions(7)
+                .addEntryIds(2)
+                .addEntryTimesMs(9);
+    }
+
+    private static String encodeState(FeedPosition.Builder builder) {
+        FeedPosition state = builder.build();
+        return "1." + Base64.getUrlEncoder().withoutPadding().encodeToString(state.toByteArray()) + "."
+                + Integer.toHexString(computeChecksum(state.toByteString()));
+    }
+}
