@@ -72,11 +72,12 @@ With every port ephemeral, the whole test command then had no port conflict.
 `OperationModesTest` sent its requests within the three round trips of an 800 ms link, which a starved test can miss. A
 slower link lapses the lease. A backlog on a narrow link is still a duration. The test now uses a state: its redemption in
 the cut opens a claim, which waits for the member's home store. That store is cut off, on a chain whose sessions never
-time out, until the requests are answered. The cost is one more chain.
+time out, until the requests are answered. The cost is one more chain. The first version dropped the slow link, and
+was weaker: the requests no longer arrived before the merge. The test has both.
 
 ## A bug that the slow machine found
 
-One of two runs failed in `RunbookTest`: `prune` waited for a position of a retired store that no hub had archived. The
+Two of three runs failed in `RunbookTest`: `prune` waited for a position of a retired store that no hub had archived. The
 first guess, that `store retire` returned before the last sale was archived, was wrong. The test's till tried one more sale
 after the retirement, the store logged that refusal, a report merged it, and the nodes stopped before the next upload.
 Waiting longer in the command cannot help, since a till may ask at any time.
