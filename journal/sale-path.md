@@ -6,6 +6,29 @@ Figures marked *quiet* are from a 32-core VM that ran nothing else, one run each
 tenants: equal settings differed by up to 15% on one VM, and more between VMs, so only rows of one table compare. The others are from 14
 cores of a VM with a load average of 15 to 45 and a shared disk.
 
+## Result
+
+`escrow bench store --warmup-s 15 --duration-s 3 --saturated-s 6`, quiet, in alternating runs; `5648e25` also had `--peers postgres,valkey`.
+Every run is listed, and each ended with `errors=0`. The rate and the ratio are met. **The p99 is missed in two runs of three.**
+
+| | `v0.1.0` | `5648e25` |
+|---|---|---|
+| Seeds | 655164086, 620686346, 463744037 | 776418406, 16604731, 110690967 |
+| Saturated, sales/s | 13,463; 16,195; 18,377 | 70,940; 64,429; 64,015 |
+| Saturated p99, ms | 40.9, 28.0, 24.1 | 8.99, 10.77, 10.28 |
+| Saturated p99.9, ms | 65, 33, 30 | 25, 31, 22 |
+| Saturated PSS, MiB | 371, 378, 385 | 624, 616, 633 |
+| PostgreSQL, sales/s | | 7,970; 8,270; 7,565 |
+| Valkey, sales/s | | 6,847; 7,810; 7,426 |
+| Over the best peer | | 8.9, 7.8, 8.5 |
+| p50 at 33/s, ms | 1.76, 1.70, 1.33 | 1.36, 1.45, 1.55 |
+| p99 at 33/s, ms | 4.2, 2.9, 3.5 | **55.6**, 2.9, **58.1** |
+| CPU a sale at 33/s, ms | 2.5, 3.3, 2.0 | 3.1, 3.3, 4.3 |
+| PSS at 33/s, MiB | 219, 209, 192 | 116, 116, 115 |
+
+The window at 33/s holds only 100 sales, 5 to 8 s after the warm-up, so its p99 is the slowest or the second slowest sale. The two waits of
+56 and 58 ms were not traced. They match the full collection with which `HeapCompactor` follows the end of a load; a borrow takes as long.
+
 ## Roofline
 
 A closed loop of 256 tills reaches 60,000 a second if a round takes 4.3 ms. Sales travel in groups of 60 to 90, one for each Raft
