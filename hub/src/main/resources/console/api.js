@@ -47,8 +47,6 @@ export function deleteToken() {
  * @returns {Promise<any>}
  */
 export async function sendRequest(method, target, body, headers = {}) {
-  const timeout = new AbortController();
-  setTimeout(() => timeout.abort(), TIMEOUT_MS);
   const response = await fetch(target, {
     method,
     headers: {
@@ -58,7 +56,7 @@ export async function sendRequest(method, target, body, headers = {}) {
     },
     body: body && JSON.stringify(body),
     cache: 'no-store',
-    signal: timeout.signal,
+    signal: AbortSignal.timeout(TIMEOUT_MS),
   });
   const document = JSON.parse(await response.text(), keepLargeInteger);
   if (!response.ok) {
