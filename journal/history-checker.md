@@ -25,6 +25,10 @@ report of six rows. Each backlog sale also earns points on one of 40,000 account
   that are only sold, and restocked evenly when sold out, gave 5 overruns in the first cut.
 - Cutting again after `cluster heal` returns is too late to rely on for a mid-merge cut, because a command took 2 to 4 s to
   start on the shared machine. The cut now starts while the heal runs, with a random delay.
+- The model defined an excess return by lines alone. Seed 452 failed on a correct listing: a sale of 2 units earned 8
+  points, and two stores each took back 1 unit and reversed all 8. It needs a conflicting body to win the sale's identity,
+  which had not mattered in any earlier run. The model now counts points, in both directions of the rule and for a store's own
+  check, and the same history was checked again.
 
 ## Found
 

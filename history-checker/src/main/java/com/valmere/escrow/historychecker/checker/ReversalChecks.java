@@ -60,13 +60,19 @@ record ReversalChecks(History history, Report report) {
                                 .formatted(state.subject(), listed.contains(original), sale, reversals))));
     }
 
+    /** Whether the reversals exceed a line of the sale, or its earned points. */
     private static boolean exceedsSale(Operation sale, List<Operation> reversals) {
         List<Operation> reversed = reversals.stream()
                 .map(reversal -> reversal.isIn("voids") ? sale : reversal)
                 .toList();
         Map<Key, Long> sold = sumLines(List.of(sale));
-        return sumLines(reversed).entrySet().stream()
-                .anyMatch(entry -> entry.getValue() > sold.getOrDefault(entry.getKey(), 0L));
+        long reversedPoints = reversed.stream()
+                .mapToLong(operation ->
+                        Json.getLong(operation.getBody(), operation.isIn("sales") ? "earn_points" : "reverse_points"))
+                .sum();
+        return reversedPoints > Json.getLong(sale.getBody(), "earn_points")
+                || sumLines(reversed).entrySet().stream()
+                        .anyMatch(entry -> entry.getValue() > sold.getOrDefault(entry.getKey(), 0L));
     }
 
     private static Map<Key, Long> sumLines(List<Operation> operations) {

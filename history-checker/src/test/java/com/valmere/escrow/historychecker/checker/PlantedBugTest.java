@@ -301,7 +301,23 @@ class PlantedBugTest {
                 new Bug(
                         "an excess return is not listed",
                         Rule.EXCESS_RETURN_IS_LISTED,
-                        editor -> editor.getHubList("discrepancies").removeAll()));
+                        editor -> editor.getHubList("discrepancies").removeAll()),
+                new Bug(
+                        "an excess of points alone is not listed",
+                        Rule.EXCESS_RETURN_IS_LISTED,
+                        editor -> addToField(findOnlyReturn(editor).getBody(), "reverse_points", 1_000)),
+                new Bug(
+                        "a store reverses more points than its sale earned",
+                        Rule.SALE_IS_REVERSED_ONCE,
+                        editor -> addToField(findOnlyReturn(editor).getBody(), "reverse_points", 1_000)),
+                new Bug(
+                        "a return without an excess is listed",
+                        Rule.EXCESS_RETURN_IS_LISTED,
+                        editor -> editor.getHubList("discrepancies")
+                                .addObject()
+                                .set(
+                                        "original",
+                                        findOnlyReturn(editor).getBody().get("original"))));
     }
 
     private static List<Bug> listFeedBugs() {
@@ -404,6 +420,21 @@ class PlantedBugTest {
                         Rule.HISTORY_IS_COMPLETE,
                         editor -> editor.replaceStatus(
                                 editor.findAccepted("sales").outcome(), 503)));
+    }
+
+    /** Returns a return that is the only reversal of an earlier sale of its own store. */
+    private static Operation findOnlyReturn(HistoryEditor editor) {
+        return editor.findOperation(candidate -> candidate.isAccepted()
+                && candidate.isIn("returns")
+                && candidate.getOriginal().store() == candidate.identity().store()
+                && editor.original
+                        .findAcceptedSale(candidate.getOriginal())
+                        .filter(sale -> sale.getPosition() < candidate.getPosition())
+                        .isPresent()
+                && editor.original.listAccepted().stream()
+                                .filter(other -> other.getOriginal().equals(candidate.getOriginal()))
+                                .count()
+                        == 1);
     }
 
     private static void exceedSlice(HistoryEditor editor) {
