@@ -34,3 +34,8 @@ report of six rows. Each backlog sale also earns points on one of 40,000 account
 
 `GET /v1/discrepancies` answered 200 from an index that lagged the archive: by seconds normally, and by 53 of 161 entries at
 a node that had just restarted. It now catches up first, or answers 503.
+
+The feed, item edits and long backlogs showed no defect in 13 runs at five commits up to `8f3e1c9`, six of them with a
+backlog of 120,000 sales. The 60 s of a wait start when a round's last fault has ended, which includes restarting the killed
+nodes. At a load average of 85, restarting took up to 65 s, so such a run does not show P5's time from the heal. The two backlog runs at
+`8f3e1c9` do: 13.6 s and 11.7 s.
