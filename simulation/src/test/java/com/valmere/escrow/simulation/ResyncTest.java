@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The steps of {@code escrow store resync}, after a restore of the hubs. */
@@ -117,6 +120,41 @@ class ResyncTest extends ChainFixture {
         assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isZero();
         assertThat(readStore(2, "/v1/accounts/" + ACCOUNT).get("slice").asLong())
                 .isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 300", "4000, 0", "4000, 600"})
+    void storesSurviveTheRecreationOfItemsThatTheyKnow(long downtimeMs, long stepMs) throws IOException {
+        List<String> skus = List.of("tea", "coffee", "cocoa", "mate", "chai");
+        Map<String, ?> rows = Map.of(
+                "rows",
+                skus.stream()
+                        .map(sku -> Map.of("sku", sku, "name", sku, "unit", "each", "stock", 90))
+                        .toList());
+        callHub("POST", "/v1/imports/products", rows);
+        simulator.runFor(3_000);
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(Map.of("sku", "cocoa", "quantity", 2))));
+        simulator.runFor(3_000);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> node.role() == NodeId.Role.HUB);
+        simulator.runFor(downtimeMs);
+        restoreBackups(hubNodes, backups);
+        cut.heal();
+
+        for (String sku : skus) {
+            simulator.runFor(stepMs);
+            callHub("PUT", "/v1/items/" + sku, Map.of());
+        }
+        simulator.runFor(stepMs);
+        callHub("POST", "/v1/imports/products", rows);
+        simulator.runFor(SETTLE_TIME_MS);
+        for (String step : List.of("fence", "rebuild?resync=merge", "rebuild?resync=restart")) {
+            STORES.forEach(store -> callStoreStep(store, step));
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+
+        assertThat(callHub("GET", "/v1/items/cocoa", null).get("on_hand").asLong())
+                .isEqualTo(88);
+        assertCleanAudit();
     }
 
     private void restoreHubs() throws IOException {

@@ -28,11 +28,22 @@ final class Directives {
     Result applyBatch(DirectiveBatch batch) {
         Session session = state.getSession(batch.getShard());
         for (Directive directive : batch.getDirectivesList()) {
-            if (session.admitDirective(batch.getEpoch(), directive.getNumber())) {
+            if (continuesCatalog(batch.getShard(), directive)
+                    && session.admitDirective(batch.getEpoch(), directive.getNumber())) {
                 applyDirective(batch.getShard(), session, directive);
             }
         }
         return new Result.Applied(decidedIntents);
+    }
+
+    /**
+     * A shard that was restored from a backup may send items that the store already has. The directive then stays
+     * unanswered, so the session expires, and the next epoch tells the shard the catalog's size.
+     */
+    private boolean continuesCatalog(int shard, Directive directive) {
+        return !directive.hasCatalogPage()
+                || directive.getCatalogPage().getFirstIndex()
+                        == state.getCatalog().getItemCount(shard);
     }
 
     private void applyDirective(int shard, Session session, Directive directive) {
@@ -81,11 +92,6 @@ final class Directives {
     }
 
     private void applyCatalogPage(int shard, CatalogPage page) {
-        int itemCount = state.getCatalog().getItemCount(shard);
-        if (page.getFirstIndex() != itemCount) {
-            throw new IllegalStateException("a catalog page of shard " + shard + " starts at index "
-                    + page.getFirstIndex() + ", expected " + itemCount);
-        }
         for (int i = 0; i < page.getSkusCount(); i++) {
             long key = state.getCatalog().addItem(shard, page.getSkus(i));
             if (page.getSlicesCount() > 0) {
