@@ -1,6 +1,6 @@
-# The first run of the full chain
+# Running the full chain
 
-5,400 store processes and 24 hub processes on 189 VMs of 8 cores. docs/performance.md has the final figures.
+The first run had 5,400 store processes and 24 hub processes on 189 VMs of 8 cores. docs/performance.md has the current figures.
 
 ## Sizing
 
@@ -39,7 +39,7 @@ together, so the full backlog would have idled the other 159 machines for over 2
 local node, to spare the network, did not help: the profile was flat, and most methods were not yet optimized. The
 [offline generator](storm-backlog.md) has since removed this limit.
 
-## Next bottlenecks
+## Bottlenecks after the first run
 
 - For about 6 s of the second storm, up to 1,185 stores were not connected, 900 more than the storm's own. It began when
   a shard leader was killed while the others were saturated; the 3 s lease has no slack for both. Their borrows timed
@@ -48,3 +48,24 @@ local node, to spare the network, did not help: the profile was flat, and most m
   sale's grant queues behind them.
 - The recovering stores' p99 was 800 ms. They had just run out of slices, shared their machines with 29 other
   processes building reports, and one machine in 30 was killed. Which of these matters most was not measured.
+
+## The second run
+
+After the work on [the merge](storm-merge.md) and on [the heal](reconnection.md), at commit 3600081. Only 150 VMs were
+available, so each had 38 store processes in place of 30.
+
+| | First run | Second run |
+|---|---|---|
+| Peak p50, p99, p99.9, ms | 7.4, 23.1, 42.7 | 5.5, 21.2, 55.4 |
+| Import, s | 80 | About 280 |
+| Storm, million operations | 42 | 222 |
+| Balances, history, s | 17, 35 | 24, 36 |
+| p99 at the recovering stores, ms | 799 | 73 |
+| Other stores that lost their lease | 900 | 622 |
+
+- The recovering stores' tail is the four seconds after the heal, with a p99 of 311, 389, 244 and 122 ms. The generators on
+  those VMs sent ten times later than before, so the VMs had no idle core. From the eighth second on it was mostly below 40 ms.
+- Real stores merged slower than the emulated ones had, 24 s against 15. This run had four times the items, the history to
+  ingest on the same VMs, and a killed leader.
+- During the import many sessions expired with a directive unanswered for 5 s, and started the catalogue again. Whether
+  the denser VMs or the smaller window caused that was not isolated.
