@@ -84,5 +84,9 @@ Waiting longer in the command cannot help, since a till may ask at any time.
 
 Logging no refusal at a retired store failed the simulation at seeds 4 and 11: P1 promises that a retry gets the same
 outcome and that another body is a conflict. So the refusal is logged, and a store that has reported its retirement sends
-further reports only while its whole log is archived. The first report of a new leader or a new epoch does not wait; if
-the nodes stop within a second of that, `store retire --lost` ends the history.
+further reports only while its whole log is archived.
+
+At first the first report of a new leader or a new epoch did not wait, which looked rare enough. It failed one run in six: a
+leader that is stopped transfers its leadership, so stopping the store itself creates a new leader, which lives long enough
+for one report. Now only the report that acknowledges the retirement does not wait, and `store retire` waits for its history.
+The cost: if that report is lost while a till keeps sending new operations, the retirement ends only when the till pauses.

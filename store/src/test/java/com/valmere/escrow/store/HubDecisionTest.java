@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The operations that need the hub: signups, gift-card issues and supplier charges, and what the hub forbids. */
 class HubDecisionTest {
@@ -164,8 +166,16 @@ class HubDecisionTest {
         assertThat(store.post("/v1/sales", sale).status()).isEqualTo(201);
     }
 
-    @Test
-    void aRetiredStoreReportsARefusalOnlyOnceItIsArchived() {
+    enum Fault {
+        NONE,
+        /** Stopping the three nodes causes one, and the new leader has time for one report. */
+        LEADER_CHANGE,
+        PARTITION
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRetiredStoreReportsARefusalOnlyOnceItIsArchived(Fault fault) {
         store.addItem("milk", 5);
         store.hubs.shards.forEach(shard -> store.hubs.pushDirectives(
                 shard, Directive.newBuilder().setRetirement(Retirement.getDefaultInstance())));
@@ -175,6 +185,14 @@ class HubDecisionTest {
 
         store.hubs.isArchiving = false;
         store.postOperation("/v1/sales", createBasket("milk", 1));
+        switch (fault) {
+            case NONE -> {}
+            case LEADER_CHANGE -> store.getHost(store.getLeader()).crash();
+            case PARTITION -> {
+                store.partitionStore();
+                store.simulator.getNetwork().healAll();
+            }
+        }
         store.simulator.runFor(10_000);
         assertThat(store.hubs.shards).allMatch(shard -> shard.mergedPosition <= retirementPosition);
 

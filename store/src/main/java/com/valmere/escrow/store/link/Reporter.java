@@ -35,12 +35,13 @@ final class Reporter {
         boolean isDue;
         boolean isBuilding;
 
-        /** The last epoch in which a report said that the store is retired. */
-        long retirementEpoch = -1;
+        /** Whether a report, perhaps an earlier leader's, may have acknowledged the retirement. */
+        boolean isRetirementReported;
 
-        Stream(int shard, long mergedPosition) {
+        Stream(int shard, Session session) {
             this.shard = shard;
-            this.window = new ReportWindow(mergedPosition);
+            this.window = new ReportWindow(session.getMergedPosition());
+            this.isRetirementReported = session.isRetired();
         }
     }
 
@@ -67,7 +68,7 @@ final class Reporter {
         this.borrows = new Borrows(context, state, this::requestReport);
         this.summarizer = resources.summarizer();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
-                .mapToObj(shard -> new Stream(shard, state.getSession(shard).getMergedPosition()))
+                .mapToObj(shard -> new Stream(shard, state.getSession(shard)))
                 .toList();
     }
 
@@ -186,8 +187,7 @@ final class Reporter {
      * every merged position, so such a store reports only what is archived.
      */
     private boolean isWaitingForArchive(Stream stream) {
-        return stream.retirementEpoch == state.getSession(stream.shard).getEpoch()
-                && archivedPosition < state.getLog().getPosition();
+        return stream.isRetirementReported && archivedPosition < state.getLog().getPosition();
     }
 
     /** Negative if the shard has merged more than this node has logged, which happens to a deposed leader. */
@@ -237,9 +237,7 @@ final class Reporter {
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard));
-            }
-            if (session.isLive() && session.isRetired()) {
-                stream.retirementEpoch = session.getEpoch();
+                stream.isRetirementReported = session.isRetired();
             }
             builder.addReport(report);
             stream.isDue = false;
