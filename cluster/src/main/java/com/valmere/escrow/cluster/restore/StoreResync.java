@@ -39,21 +39,27 @@ public final class StoreResync {
         this.timeout = timeout;
     }
 
-    /** Returns those of {@code stores} of which no node answers. */
+    /** Returns those of {@code stores} that do not answer. It waits through an election, but not for stopped nodes. */
     public static List<Integer> listUnreachableStores(DeploymentClient client, Collection<Integer> stores) {
-        return ParallelTasks.mapAll(
-                        stores,
-                        PARALLEL_STORE_COUNT,
-                        store -> Map.entry(
-                                store,
-                                NodeId.ofStore(store, 1).getGroupMembers().stream()
-                                        .anyMatch(node -> client.probeStatus(
-                                                        client.getDeployment().getNode(node))
-                                                .isPresent())))
+        return ParallelTasks.mapAll(stores, PARALLEL_STORE_COUNT, store -> Map.entry(store, isReachable(client, store)))
                 .stream()
                 .filter(isReachable -> !isReachable.getValue())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private static boolean isReachable(DeploymentClient client, int store) {
+        boolean hasRunningNode = NodeId.ofStore(store, 1).getGroupMembers().stream()
+                .map(client.getDeployment()::getNode)
+                .anyMatch(node -> client.probeNode(node, "/healthz").isPresent());
+        try {
+            return hasRunningNode
+                    && client.createStoreClient(store)
+                            .sendRequest("GET", "/v1/status", null)
+                            .isSuccess();
+        } catch (CommandException _) {
+            return false;
+        }
     }
 
     public void resyncStores(Consumer<String> progressListener) {
