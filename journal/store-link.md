@@ -48,3 +48,16 @@ below the cursor were skipped without a warning.
 
 The check precedes the report window. After it, a report that was already due could start at the cursor, and replace the
 fingerprint before the store had committed that it is superseded.
+
+The first fingerprint was a constant for events that are not outcomes, and a cursor beyond the log was remembered as
+verified. Those events now hold the leader's time, which costs a sale nothing. Detection alone still lost the copy's sales
+behind one log line:
+
+| For the sales below the cursor | Verdict |
+|---|---|
+| Refuse to sell after `host trust` until a hub answers | Misses a restored disk image, which needs no trust, and stops a store that is moved during a cut. |
+| Merge them automatically | The copy does not know where it forked, its positions and identities collide with the archive's, and both copies spent the same slices. |
+| Record the range in the ledger, and list its operations at the store | Chosen. The range starts at the last position that the copy knew to be merged, so it may begin with operations that both copies have. |
+
+Still found only by `escrow audit`: the lost store's history was archived beyond every shard's cursor, and the copy was made
+in between. The copy's sales are then merged, but the archive has the lost store's at those positions.

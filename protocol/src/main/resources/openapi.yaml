@@ -282,6 +282,25 @@ paths:
                 properties:
                   slice_digests: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/unmerged-operations:
+    get:
+      tags: [store]
+      operationId: listUnmergedOperations
+      summary: List the operations of an old copy of a store that the hubs may lack
+      description: A page covers 100 positions, and may be empty. The list is empty unless the store is an old copy.
+      parameters:
+        - $ref: '#/components/parameters/After'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [operations]
+                properties:
+                  operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/rules:
     get:
       tags: [store]
@@ -1042,7 +1061,7 @@ paths:
     get:
       tags: [hub]
       operationId: listDiscrepancies
-      summary: List parked points, excess returns, and gaps in a rebuilt store's history
+      summary: List parked points, excess returns, and gaps in a store's history
       parameters:
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
@@ -1062,7 +1081,7 @@ paths:
                       type: object
                       required: [kind]
                       properties:
-                        kind: {enum: [history_gap, excess_return, parked_points]}
+                        kind: {enum: [unmerged_operations, history_gap, excess_return, parked_points]}
                         account: {type: string, description: 'parked_points: the unknown account.'}
                         points: {type: integer, description: 'The parked points, or those reversed in excess.'}
                         original:
@@ -1071,7 +1090,9 @@ paths:
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
                         reversals:
                           {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
-                        store: {type: integer, description: 'history_gap: the rebuilt store.'}
+                        store: {type: integer, description: 'The rebuilt store, or the one that is an old copy.'}
+                        after_position: {type: integer, description: 'unmerged_operations: the range follows it.'}
+                        last_position: {type: integer, description: 'unmerged_operations: the end of the range.'}
                         archived_position: {type: integer, description: The end of the history before the gap.}
                         merged_position: {type: integer, description: Balances include the lost operations up to here.}
                         restart_position: {type: integer, description: The history continues after this position.}

@@ -171,12 +171,7 @@ class RebuildTest extends ChainFixture {
 
     @Test
     void aRestoredStoreThatPassesTheCursorDuringACutStopsWhenItReachesTheHubs() throws IOException {
-        List<NodeId> storeNodes = ApiClient.getStoreNodes(1);
-        Map<NodeId, SimulatedDisk> backups = createBackups(storeNodes);
-        sellItems(1, 1);
-        simulator.runFor(3_000);
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(storeNodes::contains);
-        restoreBackups(storeNodes, backups);
+        SimulatedNetwork.Cut cut = restoreOldCopyInCut(1);
         sellItems(1, 10);
         sellItems(1, 100);
 
@@ -185,10 +180,31 @@ class RebuildTest extends ChainFixture {
 
         assertThat(sendSaleOnce().status()).isEqualTo(503);
         assertThat(getSold()).isEqualTo(1);
+        assertThat(listUnmergedQuantities()).containsExactly("10");
         rebuildStores(List.of(1), () -> {});
         sellItems(1, 1);
         simulator.runFor(3_000);
+        assertThat(getSold()).isEqualTo(102);
+        assertThat(listDiscrepancies())
+                .map(entry -> entry.get("kind").asString())
+                .containsExactly("unmerged_operations", "history_gap");
         assertCleanAudit();
+    }
+
+    @Test
+    void aRestoredStoreThatIsBehindTheCursorReportsItsSales() throws IOException {
+        SimulatedNetwork.Cut cut = restoreOldCopyInCut(2);
+        sellItems(1, 10);
+
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listUnmergedQuantities()).containsExactly("10");
+        assertThat(listDiscrepancies()).singleElement().satisfies(range -> {
+            assertThat(range.get("store").asInt()).isOne();
+            assertThat(range.get("after_position").asLong()).isZero();
+            assertThat(range.get("last_position").asLong()).isOne();
+        });
     }
 
     /** Its slices are back in the pool, and no shard will merge its sales. */
@@ -245,6 +261,27 @@ class RebuildTest extends ChainFixture {
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
                 .isEmpty();
         assertCleanAudit();
+    }
+
+    /** Replaces store 1 by a copy that lacks its last {@code saleCount} sales. */
+    private SimulatedNetwork.Cut restoreOldCopyInCut(int saleCount) throws IOException {
+        List<NodeId> storeNodes = ApiClient.getStoreNodes(1);
+        Map<NodeId, SimulatedDisk> backups = createBackups(storeNodes);
+        for (int i = 0; i < saleCount; i++) {
+            sellItems(1, 1);
+        }
+        simulator.runFor(3_000);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(storeNodes::contains);
+        restoreBackups(storeNodes, backups);
+        return cut;
+    }
+
+    private List<String> listUnmergedQuantities() {
+        return client.await(Request.ofGet(ApiClient.getStoreNodes(1), "/v1/unmerged-operations"))
+                .get("operations")
+                .valueStream()
+                .map(sale -> sale.get("lines").get(0).get("quantity").asString())
+                .toList();
     }
 
     private HttpResponse sendSaleOnce() {

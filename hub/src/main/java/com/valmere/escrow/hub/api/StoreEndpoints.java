@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.archive.rebuild.Generations;
+import com.valmere.escrow.hub.ledger.Generations;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;

@@ -76,7 +76,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
-        return shard.reportMerger.changesState(report);
+        return shard.reportMerger.changesState(report) || shard.rebuilds.hasNewDivergence(report);
     }
 
     /** Returns the session's state, with the directives after {@code afterDirective} until they reach a size. */

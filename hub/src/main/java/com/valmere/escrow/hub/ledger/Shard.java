@@ -72,7 +72,10 @@ final class Shard {
 
     private CommandResult.Builder dispatchCommand(LedgerCommand command) {
         return switch (command.getKindCase()) {
-            case MERGE_REPORT -> reportMerger.merge(command.getMergeReport());
+            case MERGE_REPORT -> {
+                rebuilds.recordDivergence(command.getMergeReport());
+                yield reportMerger.merge(command.getMergeReport());
+            }
             case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());
             case ALLOW_RECLAIM -> sessionCommands.allowReclaim(command.getAllowReclaim());
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());

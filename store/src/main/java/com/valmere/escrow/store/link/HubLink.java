@@ -189,7 +189,9 @@ public final class HubLink {
     }
 
     private void handleReply(NodeId gateway, ShardLink link, Reply reply) {
-        if (mayBePartitioned(link.shard) && !link.cursorVerifier.verifyCursor(reply)) {
+        boolean isLeased = !mayBePartitioned(link.shard)
+                && !isLeaseLapsed(link, context.loop().getMonotonicTimeMs());
+        if (!isLeased && !link.cursorVerifier.verifyCursor(reply)) {
             return;
         }
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
@@ -263,7 +265,7 @@ public final class HubLink {
                 state.getLog().getPosition(),
                 link.session.getEpoch());
         if (state.hasConnected()) {
-            committer.submitCommand(StoreCommand.newBuilder().setSupersede(true));
+            committer.submitCommand(StoreCommand.newBuilder().setSupersede(0));
         }
     }
 

@@ -246,8 +246,11 @@ final class Reporter {
     }
 
     private Report.Builder createEmptyReport(Stream stream) {
-        return Report.newBuilder()
-                .setStore(context.id().group())
+        Report.Builder report = Report.newBuilder();
+        if (state.getDivergence().getLastPosition() > 0) {
+            report.setDivergence(state.getDivergence());
+        }
+        return report.setStore(context.id().group())
                 .setShard(stream.shard)
                 .setEpoch(state.getSession(stream.shard).getEpoch())
                 .setStartPosition(stream.window.getNextStartPosition())

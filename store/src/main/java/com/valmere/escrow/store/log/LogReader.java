@@ -24,13 +24,13 @@ public final class LogReader {
     }
 
     /**
-     * Returns a hash that distinguishes {@code record} from the one that an old copy of the store wrote at its position.
+     * Returns a nonzero hash that distinguishes {@code record} from the one that an old copy of the store wrote at its position.
      * The hubs keep it, so it is a part of the protocol.
      */
     public static int computeFingerprint(LogRecord record) {
         Outcome outcome = record.getOutcome();
-        return Long.hashCode(HashCommon.murmurHash3(outcome.getFingerprint() + outcome.getRecordedAtMs())
-                + record.getKindCase().getNumber());
+        long recordedAtMs = record.hasOutcome() ? outcome.getRecordedAtMs() : record.getRecordedAtMs();
+        return Long.hashCode(HashCommon.murmurHash3(outcome.getFingerprint() + recordedAtMs)) | 1;
     }
 
     /** Returns the fingerprint of the record at {@code position}, or 0 if the log does not hold it. */

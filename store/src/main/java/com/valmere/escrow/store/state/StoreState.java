@@ -6,6 +6,7 @@ import com.google.protobuf.ExtensionRegistryLite;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
@@ -16,6 +17,7 @@ import com.valmere.escrow.store.wire.LogSnapshot;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import com.valmere.escrow.store.wire.SpendingSnapshot;
+import com.valmere.escrow.store.wire.StoreCommand;
 import com.valmere.escrow.store.wire.StoreSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,6 +47,10 @@ public final class StoreState {
     private StoreSeed seed;
     private boolean isSuperseded;
     private boolean isRestarting;
+    private Divergence divergence;
+
+    /** Of the command that is being applied. */
+    private long wallTimeMs;
 
     private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, EventLog log) {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
@@ -63,6 +69,7 @@ public final class StoreState {
         this.seed = snapshot.getSeed();
         this.isSuperseded = snapshot.getIsSuperseded();
         this.isRestarting = snapshot.getIsRestarting();
+        this.divergence = snapshot.getDivergence();
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
@@ -186,6 +193,11 @@ public final class StoreState {
         return isSuperseded;
     }
 
+    /** Returns the positions at which a shard may have other events than this old copy, or an empty range. */
+    public Divergence getDivergence() {
+        return divergence;
+    }
+
     /** Returns the digest of the slices of each shard, for an audit. */
     public List<SliceDigest> computeSliceDigests(int store) {
         long[] digests = new long[sessions.size() + 1];
@@ -226,8 +238,19 @@ public final class StoreState {
         return restarted;
     }
 
-    void markSuperseded() {
+    /** @param foreignCursor the cursor of a shard whose events are not this store's, or 0 */
+    void markSuperseded(long foreignCursor) {
         isSuperseded = true;
+        long afterPosition = divergence.getLastPosition() > 0
+                ? divergence.getAfterPosition()
+                : sessions.stream().mapToLong(Session::getMergedPosition).min().orElseThrow();
+        long lastPosition = Math.min(foreignCursor, log.getPosition());
+        if (lastPosition > Math.max(afterPosition, divergence.getLastPosition())) {
+            divergence = Divergence.newBuilder()
+                    .setAfterPosition(afterPosition)
+                    .setLastPosition(lastPosition)
+                    .build();
+        }
     }
 
     CreditLimit getCreditLimit() {
@@ -254,6 +277,9 @@ public final class StoreState {
 
     /** Logs an event, and applies its effects to the slices. */
     LogRecord appendRecord(LogRecord.Builder builder) {
+        if (!builder.hasOutcome()) {
+            builder.setRecordedAtMs(wallTimeMs);
+        }
         LogRecord record = log.appendRecord(builder, retentionTimeMs);
         effects.forEachEffect(record, slices);
         return record;
@@ -274,8 +300,9 @@ public final class StoreState {
                 .forEach(charge -> appendRecord(LogRecord.newBuilder().setReleasedCharge(charge)));
     }
 
-    void advanceRetentionTime(long timeMs) {
-        retentionTimeMs = Math.max(retentionTimeMs, timeMs);
+    void advanceClocks(StoreCommand command) {
+        wallTimeMs = command.getWallTimeMs();
+        retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
     }
 
     void applyProgress(Progress progress) {
@@ -287,7 +314,8 @@ public final class StoreState {
             spending.get(i).forgetReflected(progress.getDirectoryIndexes(i));
             deletablePosition = Math.min(deletablePosition, sessions.get(i).getMergedPosition());
         }
-        log.expireSegments(retentionTimeMs, deletablePosition);
+        // The hubs' positions do not cover an old copy's own events.
+        log.expireSegments(retentionTimeMs, divergence.getLastPosition() > 0 ? 0 : deletablePosition);
     }
 
     /** Only clones arrays. Encoding runs too rarely to be compiled, so it is left to the snapshot's thread. */
@@ -295,6 +323,9 @@ public final class StoreState {
         StoreSnapshot.Builder head = StoreSnapshot.newBuilder();
         if (seed.getEpoch() > 0) {
             head.setSeed(seed);
+        }
+        if (divergence.getLastPosition() > 0) {
+            head.setDivergence(divergence);
         }
         head.setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setRetentionTimeMs(retentionTimeMs)

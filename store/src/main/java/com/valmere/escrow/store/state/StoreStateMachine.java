@@ -63,7 +63,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     public Result apply(long index, ByteString bytes) {
         StoreCommand command = parseCommand(index, bytes);
         StoreState current = getState();
-        current.advanceRetentionTime(command.getRetentionTimeMs());
+        current.advanceClocks(command);
         return switch (command.getKindCase()) {
             case ATTEMPT ->
                 current.isSuperseded()
@@ -96,7 +96,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 yield Result.Applied.NO_DECISIONS;
             }
             case SUPERSEDE -> {
-                current.markSuperseded();
+                current.markSuperseded(command.getSupersede());
                 yield Result.Applied.NO_DECISIONS;
             }
             case KIND_NOT_SET ->

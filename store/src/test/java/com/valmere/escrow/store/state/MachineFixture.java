@@ -27,6 +27,7 @@ final class MachineFixture {
             1, 1, new LogFiles(disk, new LogSettings(8, LogSettings.DEFAULT.retentionMs()), _ -> {}));
     final List<ByteString> commands = new ArrayList<>();
 
+    long wallTimeMs = 1_800_000_000_000L;
     private long lastSequence;
 
     MachineFixture() {
@@ -43,7 +44,7 @@ final class MachineFixture {
 
     Result applyCommand(StoreCommand.Builder command) {
         commands.add(command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
-                .setWallTimeMs(1_800_000_000_000L)
+                .setWallTimeMs(wallTimeMs)
                 .setRetentionTimeMs(commands.size())
                 .build()
                 .toByteString());

@@ -52,6 +52,22 @@ class StoreStateMachineTest {
     }
 
     @Test
+    void equalReleasesOfTwoCopiesOfAStoreHaveDifferentFingerprints() throws IOException {
+        MachineFixture copy = new MachineFixture();
+        copy.wallTimeMs++;
+        copy.changeMode(Mode.RECOVERY);
+
+        for (MachineFixture machine : List.of(store, copy)) {
+            machine.applyDirective(createGrant(ACCOUNT, 10));
+            machine.applyDirective(Directive.newBuilder()
+                    .setRecall(KeyQuantities.newBuilder().addKeys(ACCOUNT).addQuantities(0)));
+        }
+
+        assertThat(copy.getState().getLog().createReader().readFingerprint(1))
+                .isNotIn(0, store.getState().getLog().createReader().readFingerprint(1));
+    }
+
+    @Test
     void anOpenSnapshotDoesNotSeeLaterCommands() throws IOException {
         store.applyDirective(createGrant(0, 10));
         store.applyDirective(createGrant(ACCOUNT, 120));

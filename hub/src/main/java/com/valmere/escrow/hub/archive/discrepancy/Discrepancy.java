@@ -4,14 +4,17 @@ import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.Reversal;
+import com.valmere.escrow.hub.wire.StoreDivergence;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -58,6 +61,32 @@ sealed interface Discrepancy {
             OperationType type = reversal.getIsVoid() ? OperationType.VOID : OperationType.RETURN;
             return new ReversingOperation(
                     reversal.getStore(), reversal.getTill(), reversal.getSequence(), type.getApiName());
+        }
+    }
+
+    /** What an old copy of a store recorded in this range of positions, since it was restored, is not in the ledger. */
+    record UnmergedOperations(String kind, int store, long afterPosition, long lastPosition, String recordedAt)
+            implements Discrepancy {
+        /** Combines the records that the shards have of each range. */
+        static List<UnmergedOperations> listRanges(List<RebuildsImage> shards) {
+            Map<List<Long>, UnmergedOperations> ranges = new LinkedHashMap<>();
+            shards.stream()
+                    .flatMap(shard -> shard.getDivergencesList().stream())
+                    .map(UnmergedOperations::of)
+                    .forEach(range -> ranges.merge(
+                            List.of((long) range.store, range.afterPosition),
+                            range,
+                            BinaryOperator.maxBy(Comparator.comparingLong(UnmergedOperations::lastPosition))));
+            return List.copyOf(ranges.values());
+        }
+
+        private static UnmergedOperations of(StoreDivergence divergence) {
+            return new UnmergedOperations(
+                    "unmerged_operations",
+                    divergence.getStore(),
+                    divergence.getRange().getAfterPosition(),
+                    divergence.getRange().getLastPosition(),
+                    Instant.ofEpochMilli(divergence.getRecordedAtMs()).toString());
         }
     }
 

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code GET /v1/discrepancies}: the history gaps, then each shard's excess returns, then each shard's parked points.
+ * {@code GET /v1/discrepancies}: the gaps in stores' histories, then each shard's excess returns, then each shard's parked points.
  * A cursor is the index of such a section, and a position in it.
  */
 public final class DiscrepancyEndpoint {
@@ -115,7 +115,8 @@ public final class DiscrepancyEndpoint {
                         List<RebuildsImage> shards = results.stream()
                                 .map(result -> result.getRebuilds())
                                 .toList();
-                        List<Discrepancy.HistoryGap> gaps = Discrepancy.HistoryGap.listGaps(shards);
+                        List<Discrepancy> gaps = new ArrayList<>(Discrepancy.UnmergedOperations.listRanges(shards));
+                        gaps.addAll(Discrepancy.HistoryGap.listGaps(shards));
                         return new SectionPage(
                                 gaps.stream().skip(after).limit(count).toList(),
                                 after < gaps.size() - count ? after + count : null);

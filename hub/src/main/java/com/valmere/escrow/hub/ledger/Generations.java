@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.archive.rebuild;
+package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.protocol.wire.StoreSeed;
 
@@ -13,9 +13,13 @@ public final class Generations {
 
     /** Returns the start of the first generation after those of {@code position} and {@code epoch}. */
     public static StoreSeed.Builder createNextSeed(long position, long epoch) {
-        long generation = 1 + Math.max(position / POSITIONS_PER_GENERATION, epoch / EPOCHS_PER_GENERATION);
+        long generation = 1 + Math.max(getGeneration(position), epoch / EPOCHS_PER_GENERATION);
         return StoreSeed.newBuilder()
                 .setPosition(generation * POSITIONS_PER_GENERATION)
                 .setEpoch(generation * EPOCHS_PER_GENERATION);
+    }
+
+    public static long getGeneration(long position) {
+        return position / POSITIONS_PER_GENERATION;
     }
 }
