@@ -1,7 +1,6 @@
 package com.valmere.escrow.protocol;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.ByteBuffer;
 
 /**
  * Names an item's stock, an account's points or a gift card's balance by one {@code long}.
@@ -62,9 +61,9 @@ public final class Keys {
         return digits.reverse().toString();
     }
 
-    /** Returns a 62-bit hash of {@code code}. No API lists these, because a search for any of many is feasible. */
-    public static long ofGiftCard(String code) {
-        return GIFT_CARD_PREFIX | ByteBuffer.wrap(Sha256.computeDigest(code)).getLong();
+    /** Returns the key with the low 62 bits of {@code codeHash}, which {@link GiftCardHasher} computes. */
+    public static long ofGiftCard(long codeHash) {
+        return GIFT_CARD_PREFIX | codeHash;
     }
 
     public static int getShard(long key, int shardCount) {

@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** The hash of tokens and gift card codes. Thread-safe. */
+/** The hash of tokens. Thread-safe. */
 public final class Sha256 {
     /** Looking the algorithm up takes several times as long as hashing a token. */
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::createDigest);

@@ -36,7 +36,7 @@ class KeysTest {
 
     @Test
     void sumsOfEveryKindOfKeyAreReadBackInUnsignedOrder() {
-        long giftCard = Keys.ofGiftCard("code");
+        long giftCard = Keys.ofGiftCard(7);
         long account = Keys.ofAccount("9999999999999999999");
         KeySumsBuilder builder = new KeySumsBuilder();
         builder.addSpent(giftCard, 1);

@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import com.valmere.escrow.hub.HubNode;
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Node;
@@ -82,7 +83,8 @@ public final class SimulatedCluster {
             Replica.Factory factory = replicaFactories.apply(context);
             Node node = id.role() == NodeId.Role.HUB
                     ? HubNode.start(context, factory, hubSettings)
-                    : StoreNode.start(context, factory, getHomeHub(id.group()), storeSettings);
+                    : StoreNode.start(
+                            context, factory, getHomeHub(id.group()), GiftCardHasher.createInsecure(), storeSettings);
             node.registerRoutes(host.getRoutes());
             nodes.put(id, node);
         } catch (RuntimeException e) {

@@ -2,7 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /** What the hub API shows of a gift card. */
 class GiftCardTest extends ChainFixture {
-    /** Any text with a card's hash spends the card, and a search against the hashes of many cards finds one quickly. */
+    /** With a stolen store's secret, a search against the hashes of many cards finds a text that spends one. */
     @Test
     void listsACardWithoutTheHashOfItsCode() {
         String code = issueCard();
@@ -20,7 +20,9 @@ class GiftCardTest extends ChainFixture {
         JsonNode balances = callHub("GET", "/v1/balances", null);
 
         assertThat(balances.findValuesAsString("gift_card_id")).hasSize(1);
-        assertThat(balances.toString()).doesNotContain(HexFormat.of().toHexDigits(Keys.ofGiftCard(code)));
+        assertThat(balances.toString())
+                .doesNotContain(HexFormat.of()
+                        .toHexDigits(GiftCardHasher.createInsecure().computeKey(code)));
     }
 
     @Test

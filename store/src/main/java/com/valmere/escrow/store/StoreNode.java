@@ -2,6 +2,7 @@ package com.valmere.escrow.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
@@ -14,6 +15,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
+import com.valmere.escrow.store.api.AttemptParser;
 import com.valmere.escrow.store.api.CatalogEndpoint;
 import com.valmere.escrow.store.api.Leader;
 import com.valmere.escrow.store.api.StoreApi;
@@ -45,10 +47,16 @@ public final class StoreNode implements Node {
     private final LinkResources linkResources;
     private final HistoryUploader uploader;
     private final StoreMetrics metrics;
+    private final AttemptParser parser;
     private final StoreApi api;
     private @Nullable Leader leader;
 
-    private StoreNode(NodeContext context, Replica.Factory replicaFactory, int homeHub, StoreSettings settings) {
+    private StoreNode(
+            NodeContext context,
+            Replica.Factory replicaFactory,
+            int homeHub,
+            GiftCardHasher hasher,
+            StoreSettings settings) {
         this.context = context;
         this.stateMachine =
                 new StoreStateMachine(context.id().group(), context.shardCount(), openLogFiles(context, settings));
@@ -63,17 +71,23 @@ public final class StoreNode implements Node {
         this.uploader = new HistoryUploader(
                 context, new LogHistory(stateMachine), linkResources.gateways()::getGateway, this::handleArchived);
         this.metrics = new StoreMetrics(context.metrics());
-        this.api = new StoreApi(context, replica, stateMachine, linkResources.leases());
+        this.parser = new AttemptParser(hasher);
+        this.api = new StoreApi(context, replica, stateMachine, linkResources.leases(), parser);
     }
 
     /** Restores the node from its disk and joins its group. Call it on the node's event loop. */
-    public static StoreNode start(NodeContext context, Replica.Factory replicaFactory, int homeHub) {
-        return start(context, replicaFactory, homeHub, StoreSettings.DEFAULT);
+    public static StoreNode start(
+            NodeContext context, Replica.Factory replicaFactory, int homeHub, GiftCardHasher hasher) {
+        return start(context, replicaFactory, homeHub, hasher, StoreSettings.DEFAULT);
     }
 
     public static StoreNode start(
-            NodeContext context, Replica.Factory replicaFactory, int homeHub, StoreSettings settings) {
-        StoreNode node = new StoreNode(context, replicaFactory, homeHub, settings);
+            NodeContext context,
+            Replica.Factory replicaFactory,
+            int homeHub,
+            GiftCardHasher hasher,
+            StoreSettings settings) {
+        StoreNode node = new StoreNode(context, replicaFactory, homeHub, hasher, settings);
         Gateways gateways = node.linkResources.gateways();
         context.network().subscribe(Channel.SESSION, node::handleHubMessage);
         context.network().addDisconnectListener(gateways::handleDisconnect);
@@ -147,7 +161,7 @@ public final class StoreNode implements Node {
     private void handleLeadershipChange() {
         Leader previous = leader;
         if (replica.isLeader() && previous == null) {
-            leader = new Leader(context, replica, getState(), linkResources, metrics, api::sendLeaseNotices);
+            leader = new Leader(context, replica, getState(), linkResources, metrics, parser, api::sendLeaseNotices);
             uploader.start();
         } else if (!replica.isLeader() && previous != null) {
             stopLeader(previous);

@@ -3,7 +3,7 @@ package com.valmere.escrow.store;
 import static com.valmere.escrow.store.StoreFixture.createBasket;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -61,7 +61,7 @@ class HubDecisionTest {
         String code = receipt.body().required("code").asString();
 
         assertThat(code).hasSize(20);
-        assertThat(intent.getKey()).isEqualTo(Keys.ofGiftCard(code));
+        assertThat(intent.getKey()).isEqualTo(GiftCardHasher.createInsecure().computeKey(code));
         assertThat(intent.getAmount()).isEqualTo(2_500);
         assertThat(store.post("/v1/gift-cards", issue).body()).isEqualTo(receipt.body());
         assertThat(sentToHubs).isNotEmpty().noneMatch(message -> message.contains(code));

@@ -2,6 +2,7 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
@@ -100,7 +101,12 @@ final class StoreFixture {
     void startNode(NodeId member) {
         NodeContext context = getHost(member).start();
         RaftReplicaFactory factory = new RaftReplicaFactory(context, RaftSettings.STORE.withSnapshotInterval(50));
-        StoreNode node = StoreNode.start(context, new OverloadableReplicas(factory, () -> isOverloaded), 1, settings);
+        StoreNode node = StoreNode.start(
+                context,
+                new OverloadableReplicas(factory, () -> isOverloaded),
+                1,
+                GiftCardHasher.createInsecure(),
+                settings);
         node.registerRoutes(getHost(member).getRoutes());
         nodes.put(member, node);
     }

@@ -76,10 +76,9 @@ final class StoreTraffic implements OperationSource {
         if (request.operation() instanceof Operation.Sale) {
             lastAcceptedSale = request;
         } else if (request.operation() instanceof Operation.GiftCardIssue issue && giftCardCode != null) {
-            unspentGiftCard = new GiftCardAmount(
-                    Keys.ofGiftCard(giftCardCode),
-                    giftCardCode,
-                    issue.giftCard().amount());
+            // A till sends the code, and only the store derives the key.
+            unspentGiftCard =
+                    new GiftCardAmount(0, giftCardCode, issue.giftCard().amount());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -71,7 +72,7 @@ class TrafficTest {
 
     @Test
     void everyOperationOccursAndIsAValidRequest() {
-        OperationParser parser = new OperationParser(_ -> 0);
+        OperationParser parser = new OperationParser(_ -> 0, GiftCardHasher.createInsecure());
         Map<OperationType, List<TillRequest>> byType =
                 REQUESTS.stream().collect(Collectors.groupingBy(request -> OperationType.of(request.operation())));
 

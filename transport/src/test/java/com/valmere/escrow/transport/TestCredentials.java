@@ -34,7 +34,7 @@ public final class TestCredentials {
                 .map(role -> TokenHash.ofToken(role, role.name()))
                 .toList();
         try {
-            return new Authenticator(node, new NodeCredentials(key, authorities, minGenerations, tokens));
+            return new Authenticator(node, new NodeCredentials(key, authorities, minGenerations, tokens, new byte[0]));
         } catch (GeneralSecurityException | SSLException e) {
             throw new AssertionError(e);
         }

@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.backlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.SessionMode;
@@ -57,7 +58,11 @@ class BacklogWriterTest {
                 .isPositive();
         List<StoreNode> nodes = NODES.stream()
                 .map(node -> simulator.getHost(node).start())
-                .map(context -> StoreNode.start(context, new RaftReplicaFactory(context, RaftSettings.STORE), 1))
+                .map(context -> StoreNode.start(
+                        context,
+                        new RaftReplicaFactory(context, RaftSettings.STORE),
+                        1,
+                        GiftCardHasher.createInsecure()))
                 .toList();
         simulator.runUntil(() -> nodes.stream().allMatch(StoreNode::isReady));
         assertThat(nodes)

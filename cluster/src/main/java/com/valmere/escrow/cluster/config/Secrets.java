@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.config;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.CertificateAuthority;
 import com.valmere.escrow.transport.security.CertificateSubject;
@@ -21,12 +22,14 @@ import java.util.TreeMap;
  * @param issuerIndex the authority that issues certificates
  * @param tokens the valid tokens by {@link TokenName}, newest first
  * @param generations the current certificate generation of each node that was ever revoked
+ * @param giftCardSecret for the stores' {@link GiftCardHasher}. It never changes, because every card's key depends on it.
  */
 public record Secrets(
         List<CertifiedKey> authorities,
         int issuerIndex,
         Map<String, List<String>> tokens,
-        Map<NodeId, Integer> generations) {
+        Map<NodeId, Integer> generations,
+        byte[] giftCardSecret) {
     private static final int TOKEN_SIZE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -35,11 +38,12 @@ public record Secrets(
                 new ArrayList<>(List.of(CertificateAuthority.generateAuthorityKey())),
                 0,
                 new TreeMap<>(),
-                new HashMap<>());
+                new HashMap<>(),
+                generateBytes(GiftCardHasher.SECRET_SIZE_BYTES));
     }
 
     Secrets withIssuerIndex(int index) {
-        return new Secrets(authorities, index, tokens, generations);
+        return new Secrets(authorities, index, tokens, generations, giftCardSecret);
     }
 
     /** Returns the newest token of {@code name}. */
@@ -64,9 +68,13 @@ public record Secrets(
     }
 
     static String generateToken(TokenName name) {
-        byte[] randomBytes = new byte[TOKEN_SIZE_BYTES];
-        RANDOM.nextBytes(randomBytes);
-        return name + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes);
+        return name + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateBytes(TOKEN_SIZE_BYTES));
+    }
+
+    private static byte[] generateBytes(int sizeBytes) {
+        byte[] bytes = new byte[sizeBytes];
+        RANDOM.nextBytes(bytes);
+        return bytes;
     }
 
     /** Returns credentials with a new private key. Thread-safe while the collections do not change. */
@@ -81,7 +89,8 @@ public record Secrets(
                 TokenName.listAcceptedBy(node.id()).stream()
                         .flatMap(name ->
                                 getValidTokens(name).stream().map(token -> TokenHash.ofToken(name.role(), token)))
-                        .toList());
+                        .toList(),
+                node.id().role() == NodeId.Role.STORE ? giftCardSecret : new byte[0]);
     }
 
     @Override

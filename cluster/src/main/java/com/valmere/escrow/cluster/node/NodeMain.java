@@ -1,16 +1,19 @@
 package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.ConfigFiles;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.hub.HubNode;
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.outbox.JdkHttpSender;
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.StoreNode;
+import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -59,16 +62,19 @@ public final class NodeMain {
     }
 
     static NodeProcess startProcess(NodeConfig config, RaftSettings raftSettings) throws IOException {
+        byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
+                .giftCardSecret();
         NodeProcess process = new NodeProcess(config, NodeMain::halt);
-        process.start(context -> startNode(context, config, raftSettings));
+        process.start(context -> startNode(context, config, raftSettings, giftCardSecret));
         return process;
     }
 
-    private static Node startNode(NodeContext context, NodeConfig config, RaftSettings raftSettings) {
+    private static Node startNode(
+            NodeContext context, NodeConfig config, RaftSettings raftSettings, byte[] giftCardSecret) {
         RaftReplicaFactory replicaFactory = new RaftReplicaFactory(context, raftSettings);
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
-            case STORE -> StoreNode.start(context, replicaFactory, config.region());
+            case STORE -> StoreNode.start(context, replicaFactory, config.region(), new GiftCardHasher(giftCardSecret));
             case HUB ->
                 HubNode.start(
                         context,

@@ -93,11 +93,12 @@ class ConfigFormatTest {
     void readsSecrets() throws IOException {
         Secrets secrets = readJson(Secrets.class, """
                 {"version": 1, "authorities": [{"private_key": "AQ==", "certificate": "Ag=="}], "issuer_index": 0,
-                 "tokens": {"till-7": ["new", "old"]}, "generations": {"store-7-2": 4}}
+                 "tokens": {"till-7": ["new", "old"]}, "generations": {"store-7-2": 4}, "gift_card_secret": "BQ=="}
                 """);
 
         assertThat(secrets.authorities().getFirst().privateKey()).containsExactly(1);
         assertThat(secrets.getValidTokens(TokenName.ofTill(7))).containsExactly("new", "old");
+        assertThat(secrets.giftCardSecret()).containsExactly(5);
         assertThat(secrets.generations()).isEqualTo(Map.of(NodeId.ofStore(7, 2), 4));
     }
 
@@ -128,7 +129,7 @@ class ConfigFormatTest {
     void readsNodeCredentials() throws IOException {
         Path file = Files.writeString(directory.resolve("credentials.json"), """
                 {"version": 1, "key": {"private_key": "AQ==", "certificate": "Ag=="}, "authorities": ["Aw=="],
-                 "min_generations": {"store-7-2": 4},
+                 "min_generations": {"store-7-2": 4}, "gift_card_secret": "BQ==",
                  "tokens": [{"role": "TILL",
                              "sha256": "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"}]}
                 """);
@@ -139,6 +140,7 @@ class ConfigFormatTest {
         assertThat(credentials.key().certificate()).containsExactly(2);
         assertThat(credentials.authorities()).containsExactly(new byte[] {3});
         assertThat(credentials.minGenerations()).isEqualTo(Map.of(NodeId.ofStore(7, 2), 4));
+        assertThat(credentials.giftCardSecret()).containsExactly(5);
         assertThat(credentials.tokens()).containsExactly(TokenHash.ofToken(TokenRole.TILL, "abc"));
     }
 

@@ -48,6 +48,19 @@ class CredentialRotationTest {
     }
 
     @Test
+    void givesOneGiftCardSecretToEveryStoreAndNoHubThroughEveryRotation() throws Exception {
+        byte[] secret = readGiftCardSecret(OTHER_STORE);
+
+        for (AuthorityStep step : AuthorityStep.values()) {
+            rotation.rotateAuthority(step);
+        }
+        rotation.rotateToken(TILL);
+
+        assertThat(readGiftCardSecret(STORE)).isEqualTo(secret).isNotEqualTo(new byte[secret.length]);
+        assertThat(readGiftCardSecret(HUB)).isEmpty();
+    }
+
+    @Test
     void acceptsATokenOnlyWhereItBelongs() throws Exception {
         assertThat(loadNode(OTHER_STORE).findTokenRole(readToken(TILL))).isNull();
         assertThat(loadNode(HUB).findTokenRole(readToken(TILL))).isNull();
@@ -119,5 +132,10 @@ class CredentialRotationTest {
 
     private X509Certificate readCertificate(NodeId node) throws IOException, GeneralSecurityException {
         return CertifiedKey.parseCertificate(readCredentials(node).key().certificate());
+    }
+
+    private byte[] readGiftCardSecret(NodeId node) throws IOException {
+        return ConfigFiles.readJson(directory.getCredentialsFile(node), NodeCredentials.class)
+                .giftCardSecret();
     }
 }

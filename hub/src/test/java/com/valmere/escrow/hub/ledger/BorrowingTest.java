@@ -143,7 +143,7 @@ class BorrowingTest {
 
     @Test
     void aGiftCardIsNeverReclaimed() {
-        long key = Keys.ofGiftCard("code");
+        long key = Keys.ofGiftCard(7);
         first.logIntent(key, 100);
         chain.runUntilConverged();
         assertThat(chain.sellUnits(second, key, 30)).isTrue();

@@ -18,7 +18,7 @@ class FaultyStoreTest {
     private static final int SEED_COUNT = 300;
     private static final int STEP_COUNT = 150;
     private static final int STORE_COUNT = 6;
-    private static final long[] KEYS = {0, 1, Keys.ofAccount("42"), Keys.ofGiftCard("code")};
+    private static final long[] KEYS = {0, 1, Keys.ofAccount("42"), Keys.ofGiftCard(7)};
     private static final long[] QUANTITIES = {0, 0, 0, 1, 7, 1_000, 1L << 40, 1L << 60, Quantities.LIMIT - 1};
 
     @Test

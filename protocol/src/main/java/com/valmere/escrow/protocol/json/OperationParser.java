@@ -2,8 +2,8 @@ package com.valmere.escrow.protocol.json;
 
 import static java.util.Objects.requireNonNull;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
@@ -35,10 +35,12 @@ public final class OperationParser {
     private static final Schema GIFT_CARD_LOOKUP = new Schema(Field.CODE.bit, 0);
 
     private final ToLongFunction<String> catalog;
+    private final GiftCardHasher hasher;
 
     /** @param catalog maps a canonical sku to its item key, or to a negative number if there is no such item */
-    public OperationParser(ToLongFunction<String> catalog) {
+    public OperationParser(ToLongFunction<String> catalog, GiftCardHasher hasher) {
         this.catalog = catalog;
+        this.hasher = hasher;
     }
 
     /** @param newGiftCardCode the code of the card that a gift-card issue creates; null for any other type */
@@ -72,7 +74,7 @@ public final class OperationParser {
 
     /** Returns the key of the gift card whose code the body holds. */
     public long parseGiftCardLookup(byte[] body) {
-        return Keys.ofGiftCard(requireNonNull(RequestFields.parse(body, GIFT_CARD_LOOKUP, catalog).code));
+        return hasher.computeKey(requireNonNull(RequestFields.parse(body, GIFT_CARD_LOOKUP, catalog).code));
     }
 
     private static Schema createWriteSchema(long requiredFields, long optionalFields) {
@@ -94,7 +96,7 @@ public final class OperationParser {
         };
     }
 
-    private static Operation createSale(RequestFields fields) {
+    private Operation createSale(RequestFields fields) {
         requireAccountFor(Field.EARN_POINTS, fields.earnPoints, fields);
         requireAccountFor(Field.REDEEM_POINTS, fields.redeemPoints, fields);
         Operation.GiftCardAmount giftCard = fields.code == null ? null : createGiftCard(fields.code, fields.amount);
@@ -122,10 +124,10 @@ public final class OperationParser {
                 original == null ? null : new Operation.OriginalSale(original.store, original.getIdentity()));
     }
 
-    private static Operation.GiftCardAmount createGiftCard(String code, long amount) {
+    private Operation.GiftCardAmount createGiftCard(String code, long amount) {
         int suffixLength = Math.min(CODE_SUFFIX_LENGTH, code.codePointCount(0, code.length()));
         String suffix = code.substring(code.offsetByCodePoints(code.length(), -suffixLength));
-        return new Operation.GiftCardAmount(Keys.ofGiftCard(code), suffix, amount);
+        return new Operation.GiftCardAmount(hasher.computeKey(code), suffix, amount);
     }
 
     private static List<Line> requireLines(RequestFields fields) {

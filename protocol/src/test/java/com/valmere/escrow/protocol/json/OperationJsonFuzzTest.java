@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
@@ -26,8 +27,8 @@ class OperationJsonFuzzTest {
     private static final int[] CODE_POINTS = "a7 \"\\/é€😀".codePoints().toArray();
     private static final byte[] SYNTAX_BYTES = "{}[]\",:\\-.e0 9tn".getBytes(UTF_8);
 
-    private final OperationParser parser =
-            new OperationParser(sku -> sku.matches("item-[1-9]") ? sku.charAt(5) - '0' : -1);
+    private final OperationParser parser = new OperationParser(
+            sku -> sku.matches("item-[1-9]") ? sku.charAt(5) - '0' : -1, GiftCardHasher.createInsecure());
     private final OperationWriter writer = new OperationWriter(key -> "item-" + key, _ -> CODE);
 
     @ParameterizedTest
@@ -129,7 +130,7 @@ class OperationJsonFuzzTest {
     }
 
     private static Operation.GiftCardAmount createGiftCard(long amount) {
-        return new Operation.GiftCardAmount(Keys.ofGiftCard(CODE), "1234", amount);
+        return new Operation.GiftCardAmount(GiftCardHasher.createInsecure().computeKey(CODE), "1234", amount);
     }
 
     private static Identity createIdentity(SplittableRandom random) {

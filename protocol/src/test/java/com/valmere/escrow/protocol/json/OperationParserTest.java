@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
@@ -24,7 +25,9 @@ class OperationParserTest {
     private static final Map<String, Long> CATALOG = Map.of("milk", 1L, "04006381333931", 2L);
     private static final String SALE = "{'till':7,'sequence':3,'lines':[{'sku':'4006381333931','quantity':2}]}";
 
-    private final OperationParser parser = new OperationParser(sku -> CATALOG.getOrDefault(sku, -1L));
+    private static final GiftCardHasher HASHER = GiftCardHasher.createInsecure();
+
+    private final OperationParser parser = new OperationParser(sku -> CATALOG.getOrDefault(sku, -1L), HASHER);
 
     @Test
     void parsesEveryFieldOfASale() {
@@ -38,7 +41,7 @@ class OperationParserTest {
                 Keys.ofAccount("007"),
                 5,
                 6,
-                new Operation.GiftCardAmount(Keys.ofGiftCard("ABCDEFGH"), "EFGH", 9));
+                new Operation.GiftCardAmount(HASHER.computeKey("ABCDEFGH"), "EFGH", 9));
         assertThat(parsed.request()).isEqualTo(new TillRequest(new Identity("a", 0), sale, "r", "2027-01-31"));
         assertThat(parsed.unknownSkus()).isEmpty();
     }
@@ -60,10 +63,23 @@ class OperationParserTest {
         assertThat(parseRequest(OperationType.SALE, SALE).fingerprint()).isEqualTo(-7707247977566645117L);
     }
 
+    /** The expected key is the HMAC-SHA256 of the code. A new function would make every card unknown. */
+    @Test
+    void giftCardKeyIsStableAndDependsOnTheSecret() {
+        byte[] body = encodeBody("{'code':'ABC'}");
+        byte[] secret = new byte[GiftCardHasher.SECRET_SIZE_BYTES];
+        secret[0] = 1;
+
+        assertThat(new OperationParser(_ -> -1, new GiftCardHasher(secret)).parseGiftCardLookup(body))
+                .isEqualTo(Keys.ofGiftCard(0x6A5316BD9A13ECF0L))
+                .isNotEqualTo(parser.parseGiftCardLookup(body));
+    }
+
     @Test
     void fingerprintDependsOnTheTypeButNotOnTheCatalogOrANewCode() {
         long fingerprint = parseRequest(OperationType.SALE, SALE).fingerprint();
-        ParsedRequest unknown = new OperationParser(_ -> -1).parseRequest(OperationType.SALE, encodeBody(SALE), null);
+        ParsedRequest unknown =
+                new OperationParser(_ -> -1, HASHER).parseRequest(OperationType.SALE, encodeBody(SALE), null);
         byte[] issue = encodeBody("{'till':1,'sequence':1,'amount':5}");
 
         assertThat(parseRequest(OperationType.WRITE_OFF, SALE).fingerprint()).isNotEqualTo(fingerprint);
@@ -155,7 +171,7 @@ class OperationParserTest {
 
     @Test
     void giftCardLookupReturnsTheKey() {
-        assertThat(parser.parseGiftCardLookup(encodeBody("{'code':'ABC'}"))).isEqualTo(Keys.ofGiftCard("ABC"));
+        assertThat(parser.parseGiftCardLookup(encodeBody("{'code':'ABC'}"))).isEqualTo(HASHER.computeKey("ABC"));
     }
 
     private static String createSaleBody(int lineCount) {

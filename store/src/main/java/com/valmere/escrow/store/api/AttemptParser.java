@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.api;
 
+import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.json.InvalidRequestException;
 import com.valmere.escrow.protocol.json.OperationParser;
@@ -10,12 +11,14 @@ import com.valmere.escrow.store.wire.Attempt;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the body of a write into an attempt. Thread-safe. */
-final class AttemptParser {
-    private AttemptParser() {}
+public record AttemptParser(GiftCardHasher hasher) {
+    OperationParser createParser(Catalog catalog) {
+        return new OperationParser(catalog::findKey, hasher);
+    }
 
     /** @param giftCardCode the code of the card that a gift-card issue creates; null for any other type */
-    static Attempt parseAttempt(Catalog catalog, OperationType type, byte[] body, @Nullable String giftCardCode) {
-        ParsedRequest parsed = new OperationParser(catalog::findKey).parseRequest(type, body, giftCardCode);
+    Attempt parseAttempt(Catalog catalog, OperationType type, byte[] body, @Nullable String giftCardCode) {
+        ParsedRequest parsed = createParser(catalog).parseRequest(type, body, giftCardCode);
         Attempt.Builder attempt = Attempt.newBuilder()
                 .setRequest(RequestCodec.encodeRequest(parsed.request()))
                 .setFingerprint(parsed.fingerprint());
@@ -35,7 +38,8 @@ final class AttemptParser {
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed
      */
-    static @Nullable Attempt parseEarly(@Nullable Catalog catalog, OperationType type, byte[] body) {
+    @Nullable
+    Attempt parseEarly(@Nullable Catalog catalog, OperationType type, byte[] body) {
         if (catalog == null || type == OperationType.GIFT_CARD_ISSUE) {
             return null;
         }

@@ -24,6 +24,7 @@ public final class Leader {
             StoreState state,
             LinkResources resources,
             StoreMetrics metrics,
+            AttemptParser parser,
             Runnable leaseListener) {
         this.committer = new Committer(context.loop(), replica, state);
         this.waitingIntents = new WaitingIntents(context);
@@ -31,8 +32,16 @@ public final class Leader {
         AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.directory());
         this.waitingSales = new WaitingSales(context.loop(), submitter, link.getBorrows());
         Responses responses = new Responses(context.id().group(), state.getCatalog());
-        this.writes = new TillWrites(context, state, link, submitter, waitingSales, waitingIntents, responses, metrics);
-        this.reads = new TillReads(context.id(), state, committer, link, resources.directory(), responses);
+        this.writes = new TillWrites(
+                context, state, link, submitter, waitingSales, waitingIntents, responses, metrics, parser);
+        this.reads = new TillReads(
+                context.id(),
+                state,
+                committer,
+                link,
+                resources.directory(),
+                responses,
+                parser.createParser(state.getCatalog()));
     }
 
     public HubLink getLink() {

@@ -31,7 +31,7 @@ public final class StoreApi {
                     : names.stream().map(request::getPathParameter).toList();
             OperationType type = endpoint.writeType();
             Attempt attempt =
-                    type == null ? null : AttemptParser.parseEarly(stateMachine.findCatalog(), type, request.getBody());
+                    type == null ? null : parser.parseEarly(stateMachine.findCatalog(), type, request.getBody());
             Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
             return _ -> dispatcher.dispatchCall(call);
         }
@@ -44,10 +44,17 @@ public final class StoreApi {
 
     private final NodeContext context;
     private final StoreStateMachine stateMachine;
+    private final AttemptParser parser;
     private final List<Endpoint> endpoints = createEndpoints();
     private final Dispatcher dispatcher;
 
-    public StoreApi(NodeContext context, Replica<?> replica, StoreStateMachine stateMachine, Leases leases) {
+    public StoreApi(
+            NodeContext context,
+            Replica<?> replica,
+            StoreStateMachine stateMachine,
+            Leases leases,
+            AttemptParser parser) {
+        this.parser = parser;
         this.stateMachine = stateMachine;
         this.context = context;
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);

@@ -36,6 +36,7 @@ final class TillReads {
     private final HubLink link;
     private final AllowanceDirectory directory;
     private final Responses responses;
+    private final OperationParser parser;
 
     TillReads(
             NodeId id,
@@ -43,13 +44,15 @@ final class TillReads {
             Committer committer,
             HubLink link,
             AllowanceDirectory directory,
-            Responses responses) {
+            Responses responses,
+            OperationParser parser) {
         this.id = id;
         this.state = state;
         this.committer = committer;
         this.link = link;
         this.directory = directory;
         this.responses = responses;
+        this.parser = parser;
     }
 
     CompletableFuture<HttpResponse> getOutcome(String till, String sequence) {
@@ -111,7 +114,7 @@ final class TillReads {
     }
 
     CompletableFuture<HttpResponse> lookUpGiftCard(byte[] body) {
-        return readBalance(new OperationParser(state.getCatalog()::findKey).parseGiftCardLookup(body));
+        return readBalance(parser.parseGiftCardLookup(body));
     }
 
     private CompletableFuture<HttpResponse> readView(Supplier<Object> view) {

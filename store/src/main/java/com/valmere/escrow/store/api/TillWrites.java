@@ -6,7 +6,6 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.Skus;
-import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.Prefetch;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -39,7 +38,7 @@ final class TillWrites {
     private final WaitingIntents waitingIntents;
     private final Responses responses;
     private final StoreMetrics metrics;
-    private final OperationParser parser;
+    private final AttemptParser parser;
 
     TillWrites(
             NodeContext context,
@@ -49,7 +48,8 @@ final class TillWrites {
             WaitingSales waitingSales,
             WaitingIntents waitingIntents,
             Responses responses,
-            StoreMetrics metrics) {
+            StoreMetrics metrics,
+            AttemptParser parser) {
         this.context = context;
         this.state = state;
         this.link = link;
@@ -58,7 +58,7 @@ final class TillWrites {
         this.waitingIntents = waitingIntents;
         this.responses = responses;
         this.metrics = metrics;
-        this.parser = new OperationParser(state.getCatalog()::findKey);
+        this.parser = parser;
     }
 
     /** @param attempt the parsed body, or null if it has yet to be parsed */
@@ -69,7 +69,7 @@ final class TillWrites {
     }
 
     CompletableFuture<HttpResponse> servePrefetch(byte[] body) {
-        Prefetch prefetch = parser.parsePrefetch(body);
+        Prefetch prefetch = parser.createParser(state.getCatalog()).parsePrefetch(body);
         Long2LongLinkedOpenHashMap quantities = new Long2LongLinkedOpenHashMap();
         for (Line line : prefetch.lines()) {
             quantities.addTo(line.itemKey(), line.quantity());
@@ -85,7 +85,7 @@ final class TillWrites {
 
     private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {
         String code = type == OperationType.GIFT_CARD_ISSUE ? GiftCardCodes.generateCode(context.random()) : null;
-        Attempt attempt = AttemptParser.parseAttempt(state.getCatalog(), type, body, code);
+        Attempt attempt = parser.parseAttempt(state.getCatalog(), type, body, code);
         if (attempt.getUnknownSkusCount() > 0
                 && mayLearnSkus(attempt)
                 && context.loop().getMonotonicTimeMs() < deadlineMs) {

@@ -11,6 +11,11 @@ import java.util.Map;
  * @param authorities the DER certificates of the authorities that the node trusts
  * @param minGenerations for each peer with revoked certificates, the lowest {@link CertificateSubject#generation} that
  *     is still valid
+ * @param giftCardSecret keys the hash of gift-card codes; empty on a hub node
  */
 public record NodeCredentials(
-        CertifiedKey key, List<byte[]> authorities, Map<NodeId, Integer> minGenerations, List<TokenHash> tokens) {}
+        CertifiedKey key,
+        List<byte[]> authorities,
+        Map<NodeId, Integer> minGenerations,
+        List<TokenHash> tokens,
+        byte[] giftCardSecret) {}
