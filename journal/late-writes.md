@@ -28,7 +28,16 @@ that looks open, which only `If-Match` can refuse.
 | Retry or resolve of an action | It is a compare-and-set on the revision, and gets the same check of the connection. |
 | Adjustments, imports of products and accounts | They add once, and overwrite nothing. |
 | Opening and retiring a store | Neither can be undone. |
-| Import of demand | A late batch does overwrite a later one, but it changes only slice sizes, which the ledger learns again. |
+
+## Imports of demand
+
+They were first left unordered, because the ledger learns demand again. They now take a token too.
+
+| The shard keeps | Verdict |
+|---|---|
+| A token for each store and item | 8 more bytes in every 16-byte cell. |
+| One token for each item, or for the shard | The parallel batches of one file would refuse each other. |
+| **The tokens of the latest 100,000 rows** | Chosen. A command that is older than a forgotten row gets 503. |
 
 ## The scope of an `Idempotency-Key`
 

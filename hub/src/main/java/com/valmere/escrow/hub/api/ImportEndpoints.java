@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.api.ImportParser.ShardCommand;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
@@ -43,13 +44,13 @@ final class ImportEndpoints {
             runningImportCount++;
             byte[] body = request.getBody();
             return loop.runInBackground(() -> parse.apply(new ImportParser(shards.count()), body))
-                    .thenCompose(this::submitCommands)
+                    .thenCompose(commands -> submitCommands(commands, request))
                     .whenComplete((_, _) -> runningImportCount--);
         });
     }
 
-    private CompletableFuture<HttpResponse> submitCommands(List<ShardCommand> commands) {
-        return Futures.awaitAll(commands.stream().map(command -> shards.submit(command.shard(), command.command())))
+    private CompletableFuture<HttpResponse> submitCommands(List<ShardCommand> commands, HttpRequest request) {
+        return Futures.awaitAll(commands.stream().map(command -> submitCommand(command, request)))
                 .thenApply(results -> HttpResponse.ofJson(
                         200,
                         new ImportCounts(
@@ -59,5 +60,12 @@ final class ImportEndpoints {
                                 results.stream()
                                         .mapToInt(CommandResult::getSkippedCount)
                                         .sum())));
+    }
+
+    /** Only demand overwrites anything. */
+    private CompletableFuture<CommandResult> submitCommand(ShardCommand command, HttpRequest request) {
+        return command.command().hasImportDemand()
+                ? shards.submitFenced(command.shard(), command.command(), request)
+                : shards.submit(command.shard(), command.command());
     }
 }

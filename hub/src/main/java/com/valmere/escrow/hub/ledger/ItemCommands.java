@@ -20,6 +20,7 @@ record ItemCommands(
         Grants grants,
         WatchedKeys watchedKeys,
         Records records,
+        DemandTokens demandTokens,
         LedgerClock clock) {
 
     /** Applies each item's first import row, and skips any later one. */
@@ -77,7 +78,10 @@ record ItemCommands(
                         .build());
     }
 
-    CommandResult.Builder importDemand(ImportDemand command) {
+    CommandResult.Builder importDemand(ImportDemand command, long fencingToken) {
+        if (demandTokens.isExpired(fencingToken)) {
+            return Results.of(CommandResult.Status.STATUS_TOKEN_EXPIRED);
+        }
         int appliedCount = 0;
         // Targets depend on an item's total demand, so every rate is set before any slice is refilled.
         for (boolean isRefillPass : new boolean[] {false, true}) {
@@ -90,11 +94,12 @@ record ItemCommands(
                 if (isRefillPass) {
                     grants.refillSlice(item, session);
                     appliedCount++;
-                } else {
+                } else if (demandTokens.claimRow(item.getIndex(), session.getStore(), fencingToken)) {
                     item.getDemand().setDailyRate(session, command.getUnitsPerDay(row), clock.getElapsedMs());
                 }
             }
         }
+        demandTokens.forgetOldestRows();
         return Results.ofImport(command.getStoresCount(), appliedCount);
     }
 

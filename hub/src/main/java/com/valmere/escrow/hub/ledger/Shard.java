@@ -22,6 +22,7 @@ final class Shard {
     final ReportMerger reportMerger;
     final Rebuilds rebuilds;
 
+    private final DemandTokens demandTokens = new DemandTokens();
     private final SoldOutMarkers soldOutMarkers;
     private final Borrows borrows;
     private final Settlement settlement;
@@ -41,7 +42,7 @@ final class Shard {
         borrows = new Borrows(sessions, grants, policy, soldOutMarkers, clock);
         settlement = new Settlement(table, sessions, grants, catalog, records);
         adjustments = new Adjustments(catalog, grants, watchedKeys, records, clock);
-        itemCommands = new ItemCommands(table, catalog, sessions, grants, watchedKeys, records, clock);
+        itemCommands = new ItemCommands(table, catalog, sessions, grants, watchedKeys, records, demandTokens, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
         reportMerger = new ReportMerger(
                 table,
@@ -85,7 +86,7 @@ final class Shard {
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
-            case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand());
+            case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
@@ -139,7 +140,8 @@ final class Shard {
         borrows.saveTo(image);
         settlement.saveTo(image);
         adjustments.saveTo(image);
-        return image.setRebuilds(rebuilds.getImage())
+        return image.setDemandTokens(demandTokens.toImage())
+                .setRebuilds(rebuilds.getImage())
                 .setCheckpoints(checkpoints.getImage())
                 .build();
     }
@@ -157,6 +159,7 @@ final class Shard {
         borrows.restoreFrom(image);
         settlement.restoreFrom(image);
         adjustments.restoreFrom(image);
+        demandTokens.restore(image.getDemandTokens());
         checkpoints.restore(image.getCheckpoints());
         rebuilds.restore(image.getRebuilds());
         accounts.indexParkedAccounts();
