@@ -1517,7 +1517,8 @@ components:
         merged_position:
           {$ref: '#/components/schemas/Count', description: The last position that every shard has merged.}
         archived_position:
-          {$ref: '#/components/schemas/Count', description: The last position that this hub has archived.}
+          $ref: '#/components/schemas/Count'
+          description: The last position that this hub has archived, or 0 while its node for that store is down.
         epoch: {$ref: '#/components/schemas/Count'}
         open_claim_count: {$ref: '#/components/schemas/Count', description: Possible overruns that await settlement.}
         is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}

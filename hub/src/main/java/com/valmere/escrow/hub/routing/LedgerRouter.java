@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -78,8 +79,24 @@ public final class LedgerRouter implements LedgerClient {
     private CompletableFuture<LedgerResponse> readFromLeader(int shard, LedgerRequest request) {
         return callLeader(
                 shard,
-                leader -> call(leader, request, READ_TIMEOUT_MS).exceptionally(_ -> LedgerServer.NOT_LEADER),
+                leader -> {
+                    CompletableFuture<LedgerResponse> response =
+                            call(leader, request, READ_TIMEOUT_MS).exceptionally(_ -> LedgerServer.NOT_LEADER);
+                    abandonOnLeaderChange(shard, leader, response);
+                    return response;
+                },
                 getRetryDeadlineMs());
+    }
+
+    /** An election takes a fraction of the time for which a read would wait for the dead leader. */
+    private void abandonOnLeaderChange(int shard, NodeId leader, CompletableFuture<LedgerResponse> response) {
+        EventLoop.Timer timer = context.loop().scheduleRepeatedly(RETRY_DELAY_MS, () -> {
+            NodeId currentLeader = leaders.getLeader(shard);
+            if (currentLeader != null && !currentLeader.equals(leader)) {
+                response.complete(LedgerServer.NOT_LEADER);
+            }
+        });
+        response.thenRun(timer::cancel);
     }
 
     private CompletableFuture<LedgerResponse> callLeader(

@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +32,9 @@ public final class HistoryClient {
     private static final long READ_TIMEOUT_MS = 8_000;
 
     private static final long POSITIONS_TIMEOUT_MS = 1_000;
+
+    /** Enough for a suspected node of this hub to show that it is back. */
+    private static final long SUSPECT_TIMEOUT_MS = 50;
     /** Covers the time for which a node holds a poll. */
     private static final long AUDIT_TIMEOUT_MS = 6_500;
 
@@ -71,9 +75,13 @@ public final class HistoryClient {
     public CompletableFuture<Int2LongMap> getArchivedPositions() {
         Int2LongMap positionByStore = new Int2LongOpenHashMap();
         return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
-                        .mapToObj(
-                                shard -> getPositions(NodeId.ofHub(context.id().replica(), shard))
-                                        .thenAccept(positionByStore::putAll)))
+                        .mapToObj(shard -> NodeId.ofHub(context.id().replica(), shard))
+                        .map(node -> Futures.awaitOrElse(
+                                        context.loop(),
+                                        getPositions(node),
+                                        isSuspected(node) ? SUSPECT_TIMEOUT_MS : POSITIONS_TIMEOUT_MS,
+                                        Int2LongMaps.EMPTY_MAP)
+                                .thenAccept(positionByStore::putAll)))
                 .handle((_, _) -> positionByStore);
     }
 
