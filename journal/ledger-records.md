@@ -31,5 +31,5 @@ One shard in one process, with adjustments that have UUID keys, on a shared mach
 | 4,000,000 | 25 | 27 | 2.0 | 43 | 774 |
 
 The capture copies the bucket heads on the event loop, in code that has barely run; it stops growing once every bucket is
-in use. Actions that are pending, failed or in doubt stay in memory, so a chain without a supplier URL still accumulates
-its charges. `EscrowExternalActionsStuck` reports that.
+in use. Pending actions first stayed in memory, so a chain without a supplier URL accumulated its charges there. Memory
+now has the oldest 10,000 of each receiver: with one window for both, unsent charges would have blocked the notices.

@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: 'The outbox of shard {{ $labels.group }} has not been empty for 30 minutes.'
 
+      - alert: EscrowStoreMemoryLimitNear
+        expr: escrow_hub_store_memory_ratio > 0.75 and on (instance) escrow_raft_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'A store is near its memory limit at shard {{ $labels.group }}.'
       - alert: EscrowExternalActionsNeedOperator
         expr: >-
           escrow_hub_in_doubt_external_actions + escrow_hub_failed_external_actions > 0

@@ -1081,7 +1081,7 @@ paths:
                       type: object
                       required: [kind]
                       properties:
-                        kind: {enum: [unmerged_operations, history_gap, excess_return, parked_points]}
+                        kind: {enum: [unmerged_operations, history_gap, excess_return, unlisted_returns, parked_points]}
                         account: {type: string, description: 'parked_points: the unknown account.'}
                         points: {type: integer, description: 'The parked points, or those reversed in excess.'}
                         original:
@@ -1090,7 +1090,7 @@ paths:
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
                         reversals:
                           {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
-                        store: {type: integer, description: 'The rebuilt store, or the one that is an old copy.'}
+                        store: {type: integer, description: 'The store that is rebuilt, an old copy, or not fully listed.'}
                         after_position: {type: integer, description: 'unmerged_operations: the range follows it.'}
                         last_position: {type: integer, description: 'unmerged_operations: the end of the range.'}
                         archived_position: {type: integer, description: The end of the history before the gap.}
@@ -1521,6 +1521,8 @@ components:
           description: The last position that this hub has archived, or 0 while its node for that store is down.
         epoch: {$ref: '#/components/schemas/Count'}
         open_claim_count: {$ref: '#/components/schemas/Count', description: Possible overruns that await settlement.}
+        memory_usage_bytes:
+          {$ref: '#/components/schemas/Count', description: Its highest use of store_memory_limit_bytes at any shard.}
         is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}
         is_retiring: {type: boolean}
         is_retired: {type: boolean}
@@ -1587,6 +1589,8 @@ components:
           $ref: '#/components/schemas/Points'
           description: The most points of one account that a partitioned store may spend without an exclusive slice.
         reclaim_policy: {enum: [full, none, forecast]}
+        store_memory_limit_bytes:
+          {type: integer, minimum: 1048576, description: The most memory that one store can make one shard use.}
         is_uniform:
           {type: boolean, readOnly: true, description: False if an update reached only some shards. Repeat it.}
     Counters:

@@ -10,6 +10,7 @@ import com.valmere.escrow.runtime.Metrics;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Gauges of this node's replica of its shard. They are read only when the metrics are scraped. */
 final class LedgerMetrics {
@@ -35,6 +36,14 @@ final class LedgerMetrics {
                 "escrow_hub_unapplied_directives",
                 "Directives that stores have not applied.",
                 () -> sumSessions(session -> session.getLastDirective() - session.getAppliedDirective()));
+        metrics.registerGauge(
+                "escrow_hub_store_memory_ratio",
+                "The highest share of store_memory_limit_bytes that an open store uses.",
+                () -> (double) streamSessions()
+                                .mapToLong(SessionView::getMemoryUsageBytes)
+                                .max()
+                                .orElse(0)
+                        / getSummary().getSettings().getStoreMemoryLimitBytes());
         registerSummaryGauge("items", "Items in the shard.", LedgerSummary::getItemCount);
         registerSummaryGauge("accounts", "Accounts in the shard.", LedgerSummary::getAccountCount);
         registerSummaryGauge("compensations", "Compensations ever recorded.", LedgerSummary::getCompensationCount);
@@ -85,10 +94,12 @@ final class LedgerMetrics {
     }
 
     private double sumSessions(ToLongFunction<SessionView> value) {
+        return streamSessions().mapToLong(value).sum();
+    }
+
+    private Stream<SessionView> streamSessions() {
         return Arrays.stream(ledger.getStores())
                 .mapToObj(store -> Objects.requireNonNull(ledger.getSession(store)))
-                .filter(session -> !session.getIsRetired())
-                .mapToLong(value)
-                .sum();
+                .filter(session -> !session.getIsRetired());
     }
 }

@@ -24,6 +24,7 @@ import java.util.function.ToLongFunction;
 /** The settings and the counters of the whole ledger. */
 final class ChainEndpoints {
     private static final String POLICY_PREFIX = "RECLAIM_POLICY_";
+    private static final long MIN_STORE_MEMORY_LIMIT_BYTES = 1 << 20;
 
     private record Counter(String name, ToLongFunction<LedgerSummary> value) {}
 
@@ -42,7 +43,7 @@ final class ChainEndpoints {
             new Counter("state_size_bytes", LedgerSummary::getStateSizeBytes));
 
     /** {@code isUniform} is false after an update that failed at some shards, and must be repeated. */
-    record Settings(long roamingAllowanceCap, String reclaimPolicy, boolean isUniform) {}
+    record Settings(long roamingAllowanceCap, String reclaimPolicy, long storeMemoryLimitBytes, boolean isUniform) {}
 
     private final Shards shards;
 
@@ -68,7 +69,12 @@ final class ChainEndpoints {
                     .orElseThrow();
             String policy = ApiValues.formatEnum(settings.getReclaimPolicy(), POLICY_PREFIX);
             return HttpResponse.ofJson(
-                    200, new Settings(settings.getRoamingAllowanceCap(), policy, variants.size() == 1));
+                    200,
+                    new Settings(
+                            settings.getRoamingAllowanceCap(),
+                            policy,
+                            settings.getStoreMemoryLimitBytes(),
+                            variants.size() == 1));
         });
     }
 
@@ -78,6 +84,10 @@ final class ChainEndpoints {
                 .allowField(
                         Field.ROAMING_ALLOWANCE_CAP,
                         json -> settings.setRoamingAllowanceCap(json.readInteger(0, Limits.MAX_QUANTITY)))
+                .allowField(
+                        Field.STORE_MEMORY_LIMIT_BYTES,
+                        json -> settings.setStoreMemoryLimitBytes(
+                                json.readInteger(MIN_STORE_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY)))
                 .allowField(
                         Field.RECLAIM_POLICY,
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(

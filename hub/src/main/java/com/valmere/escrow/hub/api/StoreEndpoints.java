@@ -39,6 +39,7 @@ final class StoreEndpoints {
             long mergedPosition,
             long archivedPosition,
             int openClaimCount,
+            long memoryUsageBytes,
             boolean isReclaimable,
             boolean isRetiring,
             boolean isRetired) {}
@@ -148,6 +149,10 @@ final class StoreEndpoints {
                 mergedPosition,
                 archivedPosition,
                 sessions.stream().mapToInt(SessionView::getOpenClaimCount).sum(),
+                sessions.stream()
+                        .mapToLong(SessionView::getMemoryUsageBytes)
+                        .max()
+                        .orElseThrow(),
                 sessions.stream().anyMatch(SessionView::getIsReclaimable),
                 !isRetired && sessions.stream().anyMatch(session -> session.getIsRetiring() || session.getIsRetired()),
                 isRetired);

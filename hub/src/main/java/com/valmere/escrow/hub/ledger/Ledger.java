@@ -128,7 +128,7 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.needsTick();
     }
 
-    /** Returns a live view, by id. */
+    /** Returns a live view of the oldest pending actions of each receiver, by id. */
     public Long2ObjectSortedMap<ExternalAction> getPendingActions() {
         return shard.records.actions.getPendingActions();
     }

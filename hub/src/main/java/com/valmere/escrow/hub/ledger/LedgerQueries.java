@@ -255,7 +255,7 @@ final class LedgerQueries {
                 .setAccountCount(table.getBalanceCount())
                 .setCompensationCount(shard.records.compensations.getSize())
                 .setOvercommittedKeyCount((int) overcommittedKeyCount)
-                .setPendingActionCount(shard.records.actions.getPendingActions().size())
+                .setPendingActionCount(shard.records.actions.getPendingCount())
                 .setInDoubtActionCount(shard.records.actions.getInDoubtCount())
                 .setFailedActionCount(shard.records.actions.getUnresolvedFailureCount())
                 .setMergedEntryCount(shard.workCounts.mergedEntryCount)

@@ -18,14 +18,14 @@ final class Records {
     private final LedgerClock clock;
     private final Settings settings;
 
-    Records(RecordFile file, RecordIds ids, LedgerClock clock, Settings settings) {
+    Records(RecordFile file, RecordIds ids, Sessions sessions, LedgerClock clock, Settings settings) {
         this.file = file;
         this.ids = ids;
         this.clock = clock;
         this.settings = settings;
         compensations = new RecordList<>(file, "compensations", Compensation.parser());
         feedEntries = new RecordList<>(file, "feed", FeedEntry.parser());
-        actions = new ExternalActions(file, ids, clock);
+        actions = new ExternalActions(file, ids, sessions, clock);
     }
 
     void addCompensation(Compensation.Builder builder) {

@@ -31,6 +31,7 @@ record ReportMerger(
         Settlement settlement,
         WatchedKeys watchedKeys,
         Records records,
+        StoreQuotas quotas,
         LedgerClock clock,
         WorkCounts workCounts) {
 
@@ -55,9 +56,20 @@ record ReportMerger(
         if (!defect.isEmpty()) {
             return Results.ofConflict(defect);
         }
+        long growthBytes = quotas.estimateGrowthBytes(report, session);
+        String excess = quotas.findExcess(session, growthBytes);
+        if (!excess.isEmpty()) {
+            if (session.isLive()) {
+                sessionCommands.expireSession(session);
+            }
+            return Results.ofConflict(excess);
+        }
         session.stageReport(report);
+        session.reserveMemory(growthBytes);
         if (!report.getIsPartial()) {
+            int oldBalanceCount = table.getBalanceCount();
             mergeStagedReports(session, report);
+            session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
         }
         return Results.ofOk();
     }

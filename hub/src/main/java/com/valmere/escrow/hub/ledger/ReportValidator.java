@@ -8,10 +8,14 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.function.Consumer;
 
 /** Checks a report before it changes anything, so that a faulty store cannot halt or corrupt a shard. */
 final class ReportValidator implements Consumer<KeySum> {
+    /** Above what the longest texts of a request can take in UTF-8. */
+    private static final int MAX_CHARGE_SIZE_BYTES = 4 << 10;
+
     private final EscrowTable table;
     private String defect = "";
 
@@ -40,6 +44,12 @@ final class ReportValidator implements Consumer<KeySum> {
             checkField(
                     table.isValidKey(intent.getKey()) && !Keys.isItem(intent.getKey()), "intent key", intent.getKey());
             requireQuantity("intent amount", intent.getAmount());
+        }
+        for (SupplierCharge charge : report.getSupplierChargesList()) {
+            checkField(
+                    charge.getSerializedSize() <= MAX_CHARGE_SIZE_BYTES,
+                    "supplier charge size",
+                    charge.getSerializedSize());
         }
         for (Borrow borrow : report.getBorrowsList()) {
             checkField(table.isValidKey(borrow.getKey()), "borrow key", borrow.getKey());

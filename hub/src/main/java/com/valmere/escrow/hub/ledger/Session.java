@@ -40,6 +40,8 @@ final class Session implements Holder {
     private boolean isRetired;
     private int openClaimCount;
     private int accountSliceCount;
+    private long chargedSizeBytes;
+    private long reservedSizeBytes;
 
     Session(int store, DirectiveQueue directives) {
         this.store = store;
@@ -156,6 +158,22 @@ final class Session implements Holder {
         }
     }
 
+    /** Returns what counts against the store's limit in {@link StoreQuotas}. */
+    long getMemoryUsageBytes() {
+        return chargedSizeBytes
+                + reservedSizeBytes
+                + (long) directives.getPending().size() * StoreQuotas.DIRECTIVE_SIZE_BYTES;
+    }
+
+    void chargeMemory(long sizeBytes) {
+        chargedSizeBytes += sizeBytes;
+    }
+
+    /** Charges memory until the staged reports are taken. */
+    void reserveMemory(long sizeBytes) {
+        reservedSizeBytes += sizeBytes;
+    }
+
     long getMergedPosition() {
         return mergedPosition;
     }
@@ -192,6 +210,7 @@ final class Session implements Holder {
         mergedPosition = getCursor();
         List<Report> reports = List.copyOf(stagedReports);
         stagedReports.clear();
+        reservedSizeBytes = 0;
         return reports;
     }
 
@@ -209,6 +228,7 @@ final class Session implements Holder {
                 .setIsRetired(isRetired)
                 .setOpenClaimCount(openClaimCount)
                 .setStagedEntryCount(getStagedEntryCount())
+                .setMemoryUsageBytes(getMemoryUsageBytes())
                 .build();
     }
 
@@ -219,6 +239,8 @@ final class Session implements Holder {
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setAccountSliceCount(accountSliceCount)
+                .setChargedSizeBytes(chargedSizeBytes)
+                .setReservedSizeBytes(reservedSizeBytes)
                 .setSharedItems(UnsafeByteOperations.unsafeWrap(sharedItems.toByteArray()))
                 .addAllStagedReports(stagedReports)
                 .addAllPendingDirectives(directives.getPending())
@@ -238,6 +260,8 @@ final class Session implements Holder {
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();
         accountSliceCount = image.getAccountSliceCount();
+        chargedSizeBytes = image.getChargedSizeBytes();
+        reservedSizeBytes = image.getReservedSizeBytes();
         sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
         stagedReports.addAll(image.getStagedReportsList());
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());

@@ -131,7 +131,7 @@ record SessionCommands(
         dropSlices(session);
     }
 
-    private void expireSession(Session session) {
+    void expireSession(Session session) {
         session.expire(clock.getElapsedMs());
         sessions.notifyStore(session.getStore());
         watchedKeys.touchHeldBy(session);

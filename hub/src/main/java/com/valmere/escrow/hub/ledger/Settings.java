@@ -7,14 +7,17 @@ import com.valmere.escrow.hub.wire.ReclaimPolicy;
 /** The operator's settings, which are replicated state so that every replica decides alike. */
 final class Settings {
     private static final long DEFAULT_ROAMING_ALLOWANCE_CAP = 500;
+    private static final long DEFAULT_STORE_MEMORY_LIMIT_BYTES = 256 << 20;
 
     private LedgerSettings values = LedgerSettings.newBuilder()
             .setRoamingAllowanceCap(DEFAULT_ROAMING_ALLOWANCE_CAP)
+            .setStoreMemoryLimitBytes(DEFAULT_STORE_MEMORY_LIMIT_BYTES)
             .setSendsCompensationNotices(false)
             .setReclaimPolicy(ReclaimPolicy.RECLAIM_POLICY_FULL)
             .build();
     private long allowanceCapToken;
     private long reclaimPolicyToken;
+    private long storeMemoryLimitToken;
 
     LedgerSettings getValues() {
         return values;
@@ -31,6 +34,10 @@ final class Settings {
             updated.setReclaimPolicy(changes.getReclaimPolicy());
             reclaimPolicyToken = fencingToken;
         }
+        if (changes.hasStoreMemoryLimitBytes() && fencingToken >= storeMemoryLimitToken) {
+            updated.setStoreMemoryLimitBytes(changes.getStoreMemoryLimitBytes());
+            storeMemoryLimitToken = fencingToken;
+        }
         if (changes.hasSendsCompensationNotices()) {
             updated.setSendsCompensationNotices(changes.getSendsCompensationNotices());
         }
@@ -38,11 +45,15 @@ final class Settings {
     }
 
     void saveTo(LedgerImage.Builder image) {
-        image.setSettings(values).setAllowanceCapToken(allowanceCapToken).setReclaimPolicyToken(reclaimPolicyToken);
+        image.setSettings(values)
+                .setAllowanceCapToken(allowanceCapToken)
+                .setReclaimPolicyToken(reclaimPolicyToken)
+                .setStoreMemoryLimitToken(storeMemoryLimitToken);
     }
 
     void restoreFrom(LedgerImage image) {
-        values = image.getSettings();
+        values = values.toBuilder().mergeFrom(image.getSettings()).build();
+        storeMemoryLimitToken = image.getStoreMemoryLimitToken();
         allowanceCapToken = image.getAllowanceCapToken();
         reclaimPolicyToken = image.getReclaimPolicyToken();
     }
@@ -53,5 +64,9 @@ final class Settings {
 
     ReclaimPolicy getReclaimPolicy() {
         return values.getReclaimPolicy();
+    }
+
+    long getStoreMemoryLimitBytes() {
+        return values.getStoreMemoryLimitBytes();
     }
 }

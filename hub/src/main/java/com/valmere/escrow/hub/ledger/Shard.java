@@ -33,7 +33,7 @@ final class Shard {
     Shard(int shard, int shardCount, RecordFile recordFile) {
         table = new EscrowTable(shard, shardCount);
         watchedKeys = new WatchedKeys(table);
-        records = new Records(recordFile, new RecordIds(shard, shardCount), clock, settings);
+        records = new Records(recordFile, new RecordIds(shard, shardCount), sessions, clock, settings);
         AllocationPolicy policy = new AllocationPolicy(sessions, clock, shardCount);
         Grants grants = new Grants(sessions, policy, clock, settings, workCounts);
         catalog = new Catalog(table, sessions, grants, policy);
@@ -54,6 +54,7 @@ final class Shard {
                 settlement,
                 watchedKeys,
                 records,
+                new StoreQuotas(table, settings),
                 clock,
                 workCounts);
         rebuilds = new Rebuilds(sessions, reportMerger, clock);

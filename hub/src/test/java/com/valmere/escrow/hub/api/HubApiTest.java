@@ -238,6 +238,7 @@ class HubApiTest {
         Response settings = hubs.send("PUT", "/v1/settings", "{'reclaim_policy':'none'}");
 
         assertThat(settings.body())
-                .hasToString("{\"roaming_allowance_cap\":20,\"reclaim_policy\":\"none\",\"is_uniform\":true}");
+                .hasToString("{\"roaming_allowance_cap\":20,\"reclaim_policy\":\"none\","
+                        + "\"store_memory_limit_bytes\":268435456,\"is_uniform\":true}");
     }
 }

@@ -88,6 +88,31 @@ class RecordStorageTest {
     }
 
     @Test
+    void pendingActionsBeyondTheWindowWaitOnDiskAndAreAllDelivered() throws IOException {
+        int actionCount = ActionBacklog.MAX_LOADED_COUNT + RECORD_COUNT;
+        addCharges(actionCount, SupplierCharge.newBuilder().setSupplier("dairy"));
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        assertThat(restored.getPendingActions()).hasSize(ActionBacklog.MAX_LOADED_COUNT);
+        LedgerQuery secondPage = LedgerQuery.newBuilder()
+                .setListActions(ModelChain.FIRST_PAGE.toBuilder().setAfter(RECORD_COUNT))
+                .setActionState(State.STATE_PENDING)
+                .build();
+        assertThat(restored.query(secondPage).getActionsList())
+                .map(ExternalAction::getId)
+                .isEqualTo(LongStream.rangeClosed(RECORD_COUNT + 1, actionCount)
+                        .boxed()
+                        .toList());
+        for (long id = 1; id <= actionCount; id++) {
+            assertThat(restored.getPendingActions().firstLongKey()).isEqualTo(id);
+            updateAction(id, 0, State.STATE_DONE);
+        }
+        assertThat(restored.getPendingActions()).isEmpty();
+        assertThat(restored.getSession(1).getMemoryUsageBytes()).isLessThan(1_000);
+    }
+
+    @Test
     void aPageOfLargeActionsFitsOneMessage() {
         int actionCount = 10_000;
         String text = "€".repeat(Limits.MAX_TEXT_LENGTH);

@@ -40,6 +40,7 @@ public enum Field {
     FORCE,
     ROAMING_ALLOWANCE_CAP,
     RECLAIM_POLICY,
+    STORE_MEMORY_LIMIT_BYTES,
     STATE,
     NOTE,
     AFTER;

@@ -26,6 +26,8 @@ sealed interface Discrepancy {
         }
     }
 
+    record UnlistedReturns(String kind, int store) implements Discrepancy {}
+
     record Original(int store, String till, long sequence) {}
 
     record ReversingOperation(int store, String till, long sequence, String type) {}
@@ -41,7 +43,10 @@ sealed interface Discrepancy {
             long points,
             List<ReversingOperation> reversals)
             implements Discrepancy {
-        static Excess of(ExcessReturn excess, LongFunction<String> skuOfKey) {
+        static Discrepancy of(ExcessReturn excess, LongFunction<String> skuOfKey) {
+            if (excess.getIncompleteStore() > 0) {
+                return new UnlistedReturns("unlisted_returns", excess.getIncompleteStore());
+            }
             Reversal first = excess.getReversals(0);
             return new Excess(
                     "excess_return",

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiscrepancyEndpoint {
     private static final Pattern CURSOR = Pattern.compile("(?:(\\d{1,3})-(\\d{1,19})|0)");
     /** An excess return is large, and its node answers in one message. */
-    private static final int MAX_EXCESS_RETURN_PAGE_SIZE = 100;
+    private static final int MAX_EXCESS_RETURN_PAGE_SIZE = 50;
 
     /** {@code next} is null after a section's last element. */
     private record SectionPage(

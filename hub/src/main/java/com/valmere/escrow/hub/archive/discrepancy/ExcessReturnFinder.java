@@ -14,8 +14,6 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExcessReturnFinder {
     private static final long ROUND_INTERVAL_MS = 1_000;
-    /** About 130 MB. An older sale without an excess is forgotten, so its later returns are checked on their own. */
-    private static final int MAX_ORIGINAL_COUNT = 250_000;
+    /** An older sale without an excess is forgotten, so its later returns are checked on their own. */
+    private static final long MAX_REVERSALS_SIZE_BYTES = 128 << 20;
+
+    /** About 250 reversals of one sale. It keeps a page of the list within one message. */
+    private static final long MAX_ORIGINAL_SIZE_BYTES = 128 << 10;
 
     private static final int MAX_WAITING_READ_COUNT = 64;
 
@@ -54,7 +55,8 @@ public final class ExcessReturnFinder {
     private final TaskQueue rounds = new TaskQueue(1);
     private final SequencedMap<OriginalSale, Set<Reversal>> reversalsByOriginal = new LinkedHashMap<>();
     private final SequencedMap<Integer, Backlog> backlogByStore = new LinkedHashMap<>();
-    private final Long2ObjectSortedMap<ExcessReturn> excessById = new Long2ObjectAVLTreeMap<>();
+    private final ExcessReturns excessReturns = new ExcessReturns();
+    private long reversalsSizeBytes;
 
     public ExcessReturnFinder(NodeContext context, ArchiveStorage storage) {
         this.context = context;
@@ -73,19 +75,9 @@ public final class ExcessReturnFinder {
 
     /** Ignores a reversal that it has already. */
     public void addReversals(List<Reversal> batch) {
-        for (Reversal reversal : batch) {
-            OriginalSale original = getOriginal(reversal);
-            Set<Reversal> reversals = reversalsByOriginal.computeIfAbsent(original, this::copyExcessReversals);
-            // A store checks each void itself.
-            if (reversals.add(reversal) && (reversals.size() > 1 || !reversal.getIsVoid())) {
-                backlogByStore
-                        .computeIfAbsent(original.store(), _ -> new Backlog())
-                        .changed
-                        .add(original.identity());
-            }
-            if (reversalsByOriginal.size() > MAX_ORIGINAL_COUNT) {
-                reversalsByOriginal.pollFirstEntry();
-            }
+        batch.forEach(this::addReversal);
+        while (reversalsSizeBytes > MAX_REVERSALS_SIZE_BYTES) {
+            forgetOldestOriginal();
         }
     }
 
@@ -93,15 +85,51 @@ public final class ExcessReturnFinder {
         CompletableFuture<Boolean> round = query.getAllowsStale()
                 ? CompletableFuture.completedFuture(false)
                 : rounds.submitUnlessFull(MAX_WAITING_READ_COUNT, this::runRound);
-        return round.thenApply(_ -> excessById.tailMap(query.getAfterId() + 1).values().stream()
-                .limit(query.getLimit())
-                .toList());
+        return round.thenApply(_ -> excessReturns.listAfter(query.getAfterId(), query.getLimit()));
+    }
+
+    private void addReversal(Reversal reversal) {
+        OriginalSale original = getOriginal(reversal);
+        Set<Reversal> reversals = reversalsByOriginal.computeIfAbsent(original, _ -> {
+            Set<Reversal> listed = copyExcessReversals(original);
+            reversalsSizeBytes += ExcessReturns.estimateSizeBytes(listed);
+            return listed;
+        });
+        if (reversals.contains(reversal)) {
+            return;
+        }
+        long sizeBytes = ExcessReturns.estimateSizeBytes(reversal);
+        if (ExcessReturns.estimateSizeBytes(reversals) + sizeBytes > MAX_ORIGINAL_SIZE_BYTES) {
+            excessReturns.markIncomplete(reversal.getStore());
+            return;
+        }
+        reversals.add(reversal);
+        reversalsSizeBytes += sizeBytes;
+        // A store checks each void itself.
+        if (reversals.size() > 1 || !reversal.getIsVoid()) {
+            backlogByStore
+                    .computeIfAbsent(original.store(), _ -> new Backlog())
+                    .changed
+                    .add(original.identity());
+        }
+    }
+
+    private void forgetOldestOriginal() {
+        Map.Entry<OriginalSale, Set<Reversal>> oldest = reversalsByOriginal.pollFirstEntry();
+        reversalsSizeBytes -= ExcessReturns.estimateSizeBytes(oldest.getValue());
+        Backlog backlog = backlogByStore.get(oldest.getKey().store());
+        if (backlog != null && backlog.changed.remove(oldest.getKey().identity())) {
+            oldest.getValue().forEach(unchecked -> excessReturns.markIncomplete(unchecked.getStore()));
+        }
+    }
+
+    private boolean isForgotten(OriginalSale original) {
+        return !reversalsByOriginal.containsKey(original)
+                && excessReturns.getReversals(computeId(original)).isEmpty();
     }
 
     private Set<Reversal> copyExcessReversals(OriginalSale original) {
-        return new LinkedHashSet<>(excessById
-                .getOrDefault(computeId(original), ExcessReturn.getDefaultInstance())
-                .getReversalsList());
+        return new LinkedHashSet<>(excessReturns.getReversals(computeId(original)));
     }
 
     /** Takes the stores one after another, so that the check uses one background thread at most. */
@@ -138,7 +166,8 @@ public final class ExcessReturnFinder {
                             checkOriginal(new OriginalSale(store, identity), found.get(identity));
                         }
                     }
-                    backlog.missing.removeAll(found.keySet());
+                    backlog.missing.removeIf(
+                            identity -> found.containsKey(identity) || isForgotten(new OriginalSale(store, identity)));
                 });
     }
 
@@ -156,9 +185,9 @@ public final class ExcessReturnFinder {
         ExcessReturn excess =
                 computeExcess(computeId(original), operation instanceof Operation.Sale sale ? sale : null, reversals);
         if (excess.getItemKeysCount() > 0 || excess.getPoints() > 0) {
-            excessById.put(excess.getId(), excess);
+            excessReturns.putExcess(excess);
         } else {
-            excessById.remove(excess.getId());
+            excessReturns.removeExcess(excess.getId());
         }
     }
 
