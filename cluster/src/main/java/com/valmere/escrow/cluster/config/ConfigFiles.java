@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
@@ -23,6 +25,7 @@ import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
@@ -43,6 +46,8 @@ public final class ConfigFiles {
             .enable(
                     DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
                     DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(SerializationFeature.INDENT_OUTPUT)
             .build();
 
@@ -67,10 +72,19 @@ public final class ConfigFiles {
                     .map(step ->
                             step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
                     .collect(Collectors.joining());
-            String reason =
-                    e.getCause() == null ? e.getOriginalMessage() : e.getCause().getMessage();
-            throw new IOException(file + ": invalid value at $" + field + ": " + reason, e);
+            throw new IOException(file + ": invalid value at $" + field + ": " + describeReason(e));
         }
+    }
+
+    /** Jackson's own messages about a value quote it, and it may be a secret. */
+    private static String describeReason(JacksonException failure) {
+        Throwable cause = failure.getCause();
+        if (cause != null && !(cause instanceof JacksonException)) {
+            return Objects.toString(cause.getMessage(), cause.toString());
+        }
+        return failure instanceof UnrecognizedPropertyException
+                ? "is not a known field"
+                : "is missing, or has the wrong type or encoding";
     }
 
     public static void writeJson(Path file, Object content) throws IOException {

@@ -118,6 +118,8 @@ class DeploymentDirectoryTest {
     @CsvSource(delimiter = '|', textBlock = """
                     "version" : 1      | "version" : 2      | version must be 1, got: 2
                     "shard_count" : 2  | "shard_count" : 0  | shard_count must be 1 to 64, got: 0
+                    "shard_count" : 2  | "shard_count" : 2.5 | $.settings.shard_count
+                    "region"           | "id"               | malformed JSON at line 4
                     "region"           | "regoin"           | region
                     127.0.0.1:9000     | 127.0.0.1          | $.peers.hub-1-2
                     "store-2-1"        | "shop-2-1"         | $.id
@@ -128,5 +130,16 @@ class DeploymentDirectoryTest {
         Files.writeString(file, Files.readString(file).replace(validText, invalidText));
 
         assertThatThrownBy(() -> NodeConfig.read(file)).hasMessageContainingAll(file.toString(), expectedMessage);
+    }
+
+    @Test
+    void anErrorDoesNotQuoteADamagedSecret() throws IOException {
+        Path file = directory.getSecretsFile();
+        Files.writeString(file, Files.readString(file).replace("\"private_key\" : \"", "\"private_key\" : \"LEAK!"));
+
+        assertThatThrownBy(directory::readSecrets)
+                .hasMessageContaining("private_key")
+                .hasMessageNotContaining("LEAK")
+                .hasNoCause();
     }
 }

@@ -174,6 +174,13 @@ class OperationParserTest {
         assertThat(parser.parseGiftCardLookup(encodeBody("{'code':'ABC'}"))).isEqualTo(HASHER.computeKey("ABC"));
     }
 
+    /** The parser would otherwise keep the name for the life of the process. */
+    @Test
+    void refusesALongFieldNameWhileReadingIt() {
+        assertThat(catchError(OperationType.SALE, "{'" + "x".repeat(1_000) + "':1}"))
+                .hasMessageContaining("is not valid JSON");
+    }
+
     private static String createSaleBody(int lineCount) {
         String lines = String.join(",", Collections.nCopies(lineCount, "{'sku':'tea','quantity':1}"));
         return "{'till':1,'sequence':1,'lines':[" + lines + "]}";
