@@ -10,9 +10,11 @@ public final class KeySumsReader {
 
     private KeySumsReader() {}
 
-    /** Returns whether the columns have equal lengths, which {@link #forEach} requires. */
+    /** Returns whether the columns have equal lengths, which {@link #forEach} requires, and no more rare sums. */
     public static boolean isWellFormed(KeySums sums) {
-        return sums.getSpentCount() == sums.getKeyDeltasCount() && sums.getCreditedCount() == sums.getKeyDeltasCount();
+        return sums.getSpentCount() == sums.getKeyDeltasCount()
+                && sums.getCreditedCount() == sums.getKeyDeltasCount()
+                && sums.getRareSumsCount() <= sums.getKeyDeltasCount();
     }
 
     /** Calls {@code consumer} once per key, each time with the same {@link KeySum} instance. */

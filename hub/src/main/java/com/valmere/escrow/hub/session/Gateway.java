@@ -1,7 +1,9 @@
 package com.valmere.escrow.hub.session;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.routing.ShardLeaders;
@@ -11,6 +13,7 @@ import com.valmere.escrow.hub.wire.ReplyBatch;
 import com.valmere.escrow.hub.wire.ReportBatch;
 import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.RoutedReport;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
@@ -28,6 +31,11 @@ import java.util.function.LongConsumer;
  * route: the store repeats a report that gets no reply. Confined to the node's event loop.
  */
 public final class Gateway {
+    /** Unknown fields would take unbounded memory in the ledger, and their nesting could make a whole batch unreadable. */
+    private static final Parser<StoreMessage> PARSER = DiscardUnknownFieldsParser.wrap(StoreMessage.parser());
+
+    private static final int MAX_BORROW_COUNT = 65_536;
+
     private final NodeContext context;
     private final ShardLeaders leaders;
     private final LedgerClient ledgerClient;
@@ -45,7 +53,7 @@ public final class Gateway {
         this.bulkReports = new PeerBatcher(context, Channel.SHARD_BULK_REPORT);
         this.replies = new PeerBatcher(context, Channel.SESSION);
         this.unroutableReportCounter = createDropCounter(context, "no_leader");
-        this.invalidReportCounter = createDropCounter(context, "wrong_store_or_shard");
+        this.invalidReportCounter = createDropCounter(context, "invalid");
     }
 
     public static void start(NodeContext context, ShardLeaders leaders, LedgerClient ledgerClient) {
@@ -66,9 +74,12 @@ public final class Gateway {
     }
 
     private void routeReports(NodeId storeNode, ByteString payload) throws InvalidProtocolBufferException {
-        for (Report report : StoreMessage.parseFrom(payload).getReportsList()) {
+        for (Report report : PARSER.parseFrom(payload).getReportsList()) {
             boolean isKnownShard = report.getShard() >= 1 && report.getShard() <= context.shardCount();
-            if (report.getStore() == storeNode.group() && isKnownShard) {
+            // The queues behind the gateway measure a report by its keys and actions.
+            boolean isBounded =
+                    KeySumsReader.isWellFormed(report.getSums()) && report.getBorrowsCount() <= MAX_BORROW_COUNT;
+            if (report.getStore() == storeNode.group() && isKnownShard && isBounded) {
                 routeReport(storeNode, report);
             } else {
                 invalidReportCounter.accept(1);

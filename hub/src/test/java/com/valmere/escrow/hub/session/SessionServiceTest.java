@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnknownFieldSet;
 import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.protocol.KeySumsBuilder;
@@ -10,6 +11,7 @@ import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
@@ -35,6 +37,27 @@ class SessionServiceTest {
                 .isEqualTo(ledgerIndex);
         assertThat(simulator.getTimeMs() - store.getSession(1).lastRenewalAtMs).isLessThan(600);
         assertThat(getMode()).isEqualTo("connected");
+    }
+
+    /** The nesting is the deepest that the gateway can parse, and the shard's batch wraps it once more. */
+    @Test
+    void mergesAReportWithoutItsUnknownFields() {
+        UnknownFieldSet nested = UnknownFieldSet.getDefaultInstance();
+        for (int depth = 0; depth < 99; depth++) {
+            nested = UnknownFieldSet.newBuilder()
+                    .addField(
+                            999,
+                            UnknownFieldSet.Field.newBuilder().addGroup(nested).build())
+                    .build();
+        }
+        UnknownFieldSet unknownFields = nested;
+
+        store.getSession(1)
+                .reportFields(report -> report.addSupplierCharges(SupplierCharge.getDefaultInstance())
+                        .setUnknownFields(unknownFields));
+
+        simulator.runUntil(store.getSession(1)::isMerged, 2_000);
+        assertThat(hubs.get("/v1/summary").getLong("pending_action_count")).isOne();
     }
 
     @Test
