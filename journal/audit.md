@@ -43,6 +43,6 @@ stopped pruning until that date.
 | Age from | Verdict |
 |---|---|
 | The hub's receipt time | Needs a new file, which a hub with a replaced disk lacks, so that hub could prune nothing for a whole retention period. |
-| The store's times, without those that go backward or lie in the future | Chosen: it reads only the headers. It cannot detect a clock that was behind from the store's first operation. |
+| The store's times, without those that go backward or lie in the future | Chosen: it reads only the headers. It first missed a clock that was behind from the store's first operation; the ledger's time of the store's first connection now starts the series. |
 
 The pruned block's header keeps each till's highest sequence. Without it, a rebuilt store applied a pruned sale again.

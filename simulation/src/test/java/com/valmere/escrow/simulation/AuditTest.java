@@ -137,6 +137,16 @@ class AuditTest extends ChainFixture {
     }
 
     @Test
+    void aNewSaleIsNotPrunedBecauseTheClockOfItsStoreWasAlwaysBehind() {
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        shiftWallClocks(ApiClient.getStoreNodes(1), -100);
+        sellItems(1, 1);
+        simulator.runFor(3_000);
+
+        assertThat(pruneHistory(7)).isZero();
+    }
+
+    @Test
     void oneTimeInTheFutureDoesNotPreventPruning() {
         shiftWallClocks(ApiClient.getStoreNodes(1), 1_000);
         sellItems(1, 1);

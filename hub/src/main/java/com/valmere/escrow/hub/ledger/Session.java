@@ -35,6 +35,7 @@ final class Session implements Holder {
     private int cursorFingerprint;
     private long lastFenceDirective;
     private long partitionedAtMs;
+    private long firstConnectedAtMs;
     private boolean isReclaimable;
     private boolean isRetiring;
     private boolean isRetired;
@@ -82,6 +83,13 @@ final class Session implements Holder {
         mode = SessionMode.SESSION_MODE_RECOVERY;
         epoch = newEpoch;
         isReclaimable = false;
+    }
+
+    /** Keeps the wall time of the first call. The store can have recorded nothing before it. */
+    void recordConnection(long wallTimeMs) {
+        if (firstConnectedAtMs == 0) {
+            firstConnectedAtMs = wallTimeMs;
+        }
     }
 
     /** Makes the end of recovery wait for the directives issued so far. */
@@ -227,6 +235,7 @@ final class Session implements Holder {
                 .setIsRetiring(isRetiring)
                 .setIsRetired(isRetired)
                 .setOpenClaimCount(openClaimCount)
+                .setFirstConnectedAtMs(firstConnectedAtMs)
                 .setStagedEntryCount(getStagedEntryCount())
                 .setMemoryUsageBytes(getMemoryUsageBytes())
                 .build();
@@ -256,6 +265,7 @@ final class Session implements Holder {
         isRetiring = view.getIsRetiring();
         isRetired = view.getIsRetired();
         openClaimCount = view.getOpenClaimCount();
+        firstConnectedAtMs = view.getFirstConnectedAtMs();
         cursorFingerprint = image.getCursorFingerprint();
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();

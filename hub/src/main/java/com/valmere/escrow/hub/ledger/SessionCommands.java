@@ -50,6 +50,7 @@ record SessionCommands(
     /** Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. */
     void fenceSession(Session session, long epoch) {
         session.beginEpoch(epoch);
+        session.recordConnection(clock.getWallTimeMs());
         sessions.notifyStore(session.getStore());
         for (PendingDirective pending : session.getDirectives().cancelAll()) {
             Directive directive = pending.getDirective();

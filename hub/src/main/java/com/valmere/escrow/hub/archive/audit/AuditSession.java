@@ -85,7 +85,8 @@ public final class AuditSession {
             case SUM -> sumHistory(request.getSum());
             case COMPARE -> compareLedger(request.getCompare());
             case FIND_POSITIONS_BEFORE_MS ->
-                Pruner.findPositionsBefore(context, resources.storage(), request.getFindPositionsBeforeMs())
+                Pruner.findPositionsBefore(
+                                context, resources.ledger(), resources.storage(), request.getFindPositionsBeforeMs())
                         .thenApply(positions -> AuditResponse.newBuilder()
                                 .setPositions(positions)
                                 .build());

@@ -4,11 +4,15 @@ import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -37,7 +41,20 @@ public final class Pruner {
 
     /** Returns, for each of this node's stores, the end of its leading blocks that are older than {@code timeMs}. */
     static CompletableFuture<PositionsByStore> findPositionsBefore(
-            NodeContext context, ArchiveStorage storage, long timeMs) {
+            NodeContext context, LedgerClient ledger, ArchiveStorage storage, long timeMs) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
+                .build();
+        return ledger.query(context.id().group(), query, false).thenCompose(result -> {
+            Int2LongMap startTimeMsByStore = new Int2LongOpenHashMap();
+            result.getSessionsList()
+                    .forEach(session -> startTimeMsByStore.put(session.getStore(), session.getFirstConnectedAtMs()));
+            return findPositionsBefore(context, storage, startTimeMsByStore, timeMs);
+        });
+    }
+
+    private static CompletableFuture<PositionsByStore> findPositionsBefore(
+            NodeContext context, ArchiveStorage storage, Int2LongMap startTimeMsByStore, long timeMs) {
         int[] stores = storage.getStores();
         List<List<Extent>> histories = Arrays.stream(stores)
                 .mapToObj(store -> storage.getExtents(store, 0, Long.MAX_VALUE))
@@ -46,20 +63,22 @@ public final class Pruner {
         return context.loop().runInBackground(() -> {
             long[] positions = new long[stores.length == 0 ? 0 : stores[stores.length - 1] + 1];
             for (int i = 0; i < stores.length; i++) {
-                positions[stores[i]] = findPositionBefore(storage, histories.get(i), timeMs, nowMs);
+                positions[stores[i]] =
+                        findPositionBefore(storage, histories.get(i), startTimeMsByStore.get(stores[i]), timeMs, nowMs);
             }
             return Positions.of(positions);
         });
     }
 
     /**
-     * A time that goes backward, or lies in the hub's future, comes from a wrong clock. Its block has an unknown age, and
-     * counts as old only if a later block with a valid time does.
+     * A time that goes backward, precedes the store's first connection at {@code startTimeMs}, or lies in the hub's future,
+     * comes from a wrong clock. Its block has an unknown age, and counts as old only if a later block with a valid time does.
      */
-    private static long findPositionBefore(ArchiveStorage storage, List<Extent> extents, long timeMs, long nowMs)
+    private static long findPositionBefore(
+            ArchiveStorage storage, List<Extent> extents, long startTimeMs, long timeMs, long nowMs)
             throws IOException {
         long position = 0;
-        long latestTimeMs = 0;
+        long latestTimeMs = startTimeMs <= nowMs + MAX_CLOCK_ERROR_MS ? startTimeMs : 0;
         boolean isTimeValid = true;
         for (Extent extent : extents) {
             BlockHeader header = storage.readHeader(extent);
