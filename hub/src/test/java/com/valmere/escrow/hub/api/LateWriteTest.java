@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.hub.SimulatedHubs.Response;
 import com.valmere.escrow.protocol.Skus;
@@ -72,6 +73,27 @@ class LateWriteTest {
         simulator.runFor(DELAY_MS);
 
         assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
+    }
+
+    @Test
+    void demandImportThatAPausedNodeReadsAfterTheClientGaveUpIsDropped() {
+        SimulatedHubs chain = new SimulatedHubs(2, 10);
+        ScriptedStore store = ScriptedStore.connectStores(chain.simulator, 10).getFirst();
+        chain.importProduct("milk", 1_000_000);
+        long initialSlice = store.getSlice("milk");
+        String body = "{'rows':[{'store':1,'sku':'milk','units_per_day':100000}]}";
+        NodeId node = NodeId.ofHub(3, 2);
+        chain.simulator.getHost(node).pause();
+        CompletableFuture<HttpResponse> abandoned = chain.sendAsync(node, "POST", "/v1/imports/demand", body);
+        chain.simulator.runFor(100);
+        abandoned.cancel(false);
+
+        chain.simulator.getHost(node).resume();
+        chain.simulator.runFor(DELAY_MS);
+
+        assertThat(store.getSlice("milk")).isEqualTo(initialSlice);
+        chain.send(node, "POST", "/v1/imports/demand", body);
+        chain.simulator.runUntil(() -> store.getSlice("milk") > initialSlice);
     }
 
     @Test
