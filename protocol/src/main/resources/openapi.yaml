@@ -833,7 +833,9 @@ paths:
       tags: [hub]
       operationId: importAccounts
       summary: Load a batch of loyalty accounts
-      description: Rows that exist are skipped, so a request is safe to repeat. An invalid row changes nothing.
+      description: >-
+        Rows that exist are skipped, so a request is safe to repeat. An invalid row, such as one whose `home_store` is
+        not a store of the chain, changes nothing.
       requestBody:
         required: true
         content:

@@ -47,6 +47,10 @@ final class HubOptions {
     @Option(names = "--ca-file", paramLabel = "FILE", description = "The deployment's ca.pem, for an https --url.")
     private @Nullable Path authorityFile;
 
+    boolean isGiven() {
+        return directory != null || !urls.isEmpty();
+    }
+
     /** Returns a client that lives until the command exits. It has not contacted a node yet. */
     HubClient createClient() throws IOException {
         if ((directory == null) == urls.isEmpty()) {

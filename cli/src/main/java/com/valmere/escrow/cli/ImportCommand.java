@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
         },
         footer = {
             "  escrow import products --dir /tmp/chain products.csv",
-            "  escrow import accounts --dry-run accounts.csv",
+            "  escrow import accounts --dir /tmp/chain --dry-run accounts.csv",
             "  escrow import demand --url https://hub1:7100 --ca-file ca.pem \\",
             "      --token-file admin.token demand.csv"
         })
@@ -55,7 +55,7 @@ final class ImportCommand extends BaseCommand {
 
     @Option(
             names = "--dry-run",
-            description = "Only validate the file. This needs no cluster, so home_store is not looked up.")
+            description = "Only validate the file. With --dir or --url, also check each home_store at the hubs.")
     private boolean isDryRun;
 
     @Option(
@@ -75,12 +75,12 @@ final class ImportCommand extends BaseCommand {
 
     @Override
     void execute() throws IOException {
-        HubClient hubs = isDryRun ? null : hubOptions.createClient();
+        HubClient hubs = isDryRun && !hubOptions.isGiven() ? null : hubOptions.createClient();
         CsvImport rows = readFile(hubs == null ? _ -> true : listStoreNumbers(hubs)::contains);
         rows.streamRows()
                 .limit(Math.max(0, previewRowCount))
                 .forEach(row -> getOutput().println(Json.MAPPER.writeValueAsString(row)));
-        CsvImport.Result result = hubs == null ? new CsvImport.Result(0, 0) : uploadRows(rows, hubs);
+        CsvImport.Result result = hubs == null || isDryRun ? new CsvImport.Result(0, 0) : uploadRows(rows, hubs);
         Report report = new Report(
                 isDryRun, rows.getRowCount(), rows.getDuplicateCount(), result.appliedCount(), result.skippedCount());
         if (isJson) {
@@ -124,6 +124,9 @@ final class ImportCommand extends BaseCommand {
                     .printf(
                             "The file is valid: %s of %s. Nothing was imported.%n",
                             formatRows(report.rowCount), subject);
+            if (subject == CsvImport.Subject.ACCOUNTS && !hubOptions.isGiven()) {
+                getOutput().println("To check each home_store too, add --dir or --url.");
+            }
         } else {
             getOutput().printf("Imported %s of %s.%n", formatRows(report.appliedCount), subject);
         }

@@ -135,7 +135,13 @@ class ClusterCommandTest {
         String account = TestChain.createUniqueNumber();
         Path accounts =
                 Files.writeString(directory.resolve("a.csv"), "account,points,home_store\n" + account + ",800,2\n");
-        chain.runCommand("import", "accounts", accounts).requireSuccess();
+        Path unknownStore = Files.writeString(directory.resolve("u.csv"), "account,points,home_store\n1,1,99\n");
+        assertThat(chain.runCommand("import", "accounts", "--dry-run", unknownStore)
+                        .requireFailure(1))
+                .contains("column home_store");
+        chain.runCommand("import", "accounts", "--dry-run", accounts).requireSuccess();
+        assertThat(chain.runCommand("import", "accounts", accounts).requireSuccess())
+                .contains("Imported 1 row");
         chain.runCommand("import", "accounts", accounts).requireSuccess();
         assertThat(chain.getHubs().getAccount(account).balance()).isEqualTo(800);
         for (int store = 1; store <= TestChain.SHARED_STORE_COUNT; store++) {

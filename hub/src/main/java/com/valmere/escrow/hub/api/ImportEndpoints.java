@@ -1,7 +1,12 @@
 package com.valmere.escrow.hub.api;
 
+import com.valmere.escrow.hub.api.ImportParser.Batch;
 import com.valmere.escrow.hub.api.ImportParser.ShardCommand;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.HttpRequest;
@@ -9,8 +14,10 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /**
  * Loads batches of products, accounts and demand. A batch is validated whole, but its commands commit one by one;
@@ -36,7 +43,7 @@ final class ImportEndpoints {
         addRoute(routes, "/v1/imports/demand", ImportParser::parseDemand);
     }
 
-    private void addRoute(Routes routes, String path, BiFunction<ImportParser, byte[], List<ShardCommand>> parse) {
+    private void addRoute(Routes routes, String path, BiFunction<ImportParser, byte[], Batch> parse) {
         routes.add("POST", path, Routes.Access.ADMIN, request -> {
             if (runningImportCount == MAX_CONCURRENT_IMPORT_COUNT) {
                 throw Problem.ofOverload("this node already runs " + runningImportCount + " import requests");
@@ -44,9 +51,33 @@ final class ImportEndpoints {
             runningImportCount++;
             byte[] body = request.getBody();
             return loop.runInBackground(() -> parse.apply(new ImportParser(shards.count()), body))
-                    .thenCompose(commands -> submitCommands(commands, request))
+                    .thenCompose(
+                            batch -> checkHomeStores(batch).thenCompose(_ -> submitCommands(batch.commands(), request)))
                     .whenComplete((_, _) -> runningImportCount--);
         });
+    }
+
+    /** Every shard has a session for every store, so this asks one that the batch needs anyway. */
+    private CompletableFuture<Void> checkHomeStores(Batch batch) {
+        if (batch.firstRowByHomeStore().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
+                .build();
+        return shards.client()
+                .query(batch.commands().getFirst().shard(), query, false)
+                .thenAccept(result -> {
+                    Set<Integer> stores = result.getSessionsList().stream()
+                            .map(SessionView::getStore)
+                            .collect(Collectors.toSet());
+                    batch.firstRowByHomeStore().forEach((store, rowIndex) -> {
+                        if (!stores.contains(store)) {
+                            throw Problem.ofInvalidField(
+                                    "rows[" + rowIndex + "].home_store", "is not a store of this chain");
+                        }
+                    });
+                });
     }
 
     private CompletableFuture<HttpResponse> submitCommands(List<ShardCommand> commands, HttpRequest request) {

@@ -9,7 +9,9 @@ import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.json.StrictJsonReader;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Validates the body of one import request, and divides its rows into commands for their shards. Each command is a few
@@ -23,8 +25,12 @@ final class ImportParser {
 
     record ShardCommand(int shard, LedgerCommand.Builder command) {}
 
+    /** @param firstRowByHomeStore has, in the order of the rows, the stores that the ledger must know */
+    record Batch(List<ShardCommand> commands, Map<Integer, Integer> firstRowByHomeStore) {}
+
     private final int shardCount;
     private final List<ShardCommand> commands = new ArrayList<>();
+    private final Map<Integer, Integer> firstRowByHomeStore = new LinkedHashMap<>();
     private final LedgerCommand.Builder[] openCommands;
     private final int[] rowCounts;
     private int rowCount;
@@ -42,7 +48,7 @@ final class ImportParser {
         this.rowCounts = new int[shardCount + 1];
     }
 
-    List<ShardCommand> parseProducts(byte[] body) {
+    Batch parseProducts(byte[] body) {
         ImportItems.Row.Builder row = ImportItems.Row.newBuilder();
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.SKU, json -> row.setSku(json.readText(1, Skus.MAX_LENGTH)))
@@ -57,11 +63,11 @@ final class ImportParser {
                         .addRows(row.build()));
     }
 
-    List<ShardCommand> parseAccounts(byte[] body) {
+    Batch parseAccounts(byte[] body) {
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.ACCOUNT, json -> accountKey = json.readAccountKey())
                 .requireField(Field.POINTS, json -> points = json.readInteger(0, Limits.MAX_BALANCE))
-                .allowField(Field.HOME_STORE, this::readStore);
+                .allowField(Field.HOME_STORE, this::readHomeStore);
         return parseRows(
                 body,
                 rowReader,
@@ -72,7 +78,7 @@ final class ImportParser {
                         .addHomeStores(store));
     }
 
-    List<ShardCommand> parseDemand(byte[] body) {
+    Batch parseDemand(byte[] body) {
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.STORE, this::readStore)
                 .requireField(Field.SKU, json -> sku = json.readText(1, Skus.MAX_LENGTH))
@@ -91,7 +97,12 @@ final class ImportParser {
         store = (int) json.readInteger(1, Limits.MAX_STORE_COUNT);
     }
 
-    private List<ShardCommand> parseRows(byte[] body, ObjectReader rowReader, Runnable onRow) {
+    private void readHomeStore(StrictJsonReader json) {
+        readStore(json);
+        firstRowByHomeStore.putIfAbsent(store, rowCount - 1);
+    }
+
+    private Batch parseRows(byte[] body, ObjectReader rowReader, Runnable onRow) {
         new ObjectReader()
                 .requireField(
                         Field.ROWS,
@@ -108,7 +119,7 @@ final class ImportParser {
                             onRow.run();
                         }))
                 .readBody(body);
-        return commands;
+        return new Batch(commands, firstRowByHomeStore);
     }
 
     /** Counts one more row for {@code shard}, and returns the command that takes it. */

@@ -44,6 +44,7 @@ class ValidationTest {
         POST | /v1/external-actions/2/resolve    | {'state':'pending'}                             | state
         POST | /v1/imports/products              | {'rows':[{'sku':'a','name':'','unit':'kg','stock':1}]} | rows[0].unit
         POST | /v1/imports/accounts              | {'rows':[{'account':'1','points':1},{'account':'2','points':-1}]} | rows[1].points
+        POST | /v1/imports/accounts              | {'rows':[{'account':'1','points':1},{'account':'2','points':1,'home_store':99}]} | rows[1].home_store
         POST | /v1/imports/demand                | {'rows':[{'store':1,'sku':'a','units_per_day':1e999}]} | rows[0].units_per_day
         """)
     void namesTheInvalidField(String method, String target, String body, String expectedField) {
