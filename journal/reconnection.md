@@ -43,3 +43,11 @@ the sale path, and the benchmark gained a day of learned demand after the first 
 
 In the last row, the first two seconds after the heal still had a p99 of 200 ms: ten leaders on eight cores each rebuilt a
 report of 178,000 keys, and thirty nodes applied their refills, all in code that had never run.
+
+## An epoch that lapsed after 140 ms
+
+A reply to a probe that the proxy had held through a cut arrived 2.86 s after the probe was sent, and began an epoch with what
+was left of the 3 s lease. The store was partitioned again before that epoch's first reply, and refused a signup on a healed link.
+An epoch now needs half a lease, which covers another round trip as slow as the last. Refusing shorter leases for good would stop
+every merge on a link with a round trip above 1.5 s, so the store takes one after 3 s. Letting later replies to the old epoch's
+probes extend the lease would not have helped: the next one came 210 ms after the lapse.

@@ -103,6 +103,30 @@ class HubLinkTest {
     }
 
     @Test
+    void aReplyThatTheCutDelayedBeginsNoEpochThatWouldLapse() {
+        store.partitionStore();
+        store.simulator.getNetwork().healAll();
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(2_800));
+        store.simulator.runFor(3_000);
+
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(800));
+        store.simulator.runFor(10_000);
+
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("connected");
+        assertThat(shard.epoch).isEqualTo(2);
+    }
+
+    @Test
+    void aLinkThatIsTooSlowToRenewALeaseStillMergesSales() {
+        store.partitionStore();
+        store.sellItem("milk", 3);
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(2_000));
+        store.simulator.getNetwork().healAll();
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(3);
+    }
+
+    @Test
     void aSessionThatTheShardExpiredGetsANewEpoch() {
         shard.mode = SessionMode.SESSION_MODE_PARTITIONED;
 

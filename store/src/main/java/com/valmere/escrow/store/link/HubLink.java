@@ -36,6 +36,7 @@ public final class HubLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(HubLink.class);
 
     private static final long NOT_STAGING = -1;
+    private static final long NO_LATE_REPLY = Long.MAX_VALUE;
 
     private final class ShardLink {
         final int shard;
@@ -47,6 +48,7 @@ public final class HubLink {
         Mode pendingMode;
 
         long stagingTarget = NOT_STAGING;
+        long firstLateReplyTimeMs = NO_LATE_REPLY;
         /** The last epoch in which the shard said that the claims are closed and the fence's directives applied. */
         long settledEpoch;
 
@@ -243,9 +245,25 @@ public final class HubLink {
             }
             return;
         }
-        leases.extendLease(link.shard, leaseExpiryTimeMs);
-        leaseListener.run();
-        changeMode(link, Mode.RECOVERY);
+        if (admitLease(link, leaseExpiryTimeMs)) {
+            leases.extendLease(link.shard, leaseExpiryTimeMs);
+            leaseListener.run();
+            changeMode(link, Mode.RECOVERY);
+        }
+    }
+
+    /**
+     * Refuses a lease that is more than half over, such as one whose reply the cut delayed: it may lapse before the new
+     * epoch's first reply. If no better one comes for a whole lease, a short epoch at least merges the log.
+     */
+    private boolean admitLease(ShardLink link, long leaseExpiryTimeMs) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        long leaseMs = context.timeouts().leaseMs();
+        if (leaseExpiryTimeMs - nowMs >= leaseMs / 2) {
+            return true;
+        }
+        link.firstLateReplyTimeMs = Math.min(link.firstLateReplyTimeMs, nowMs);
+        return nowMs - link.firstLateReplyTimeMs >= leaseMs;
     }
 
     /**
@@ -313,6 +331,7 @@ public final class HubLink {
         LOGGER.info(
                 "the session with shard {} is {} in epoch {}", link.shard, mode.getApiName(), link.session.getEpoch());
         link.stagingTarget = NOT_STAGING;
+        link.firstLateReplyTimeMs = NO_LATE_REPLY;
         switch (mode) {
             case PARTITIONED -> reporter.getBorrows().abandonBorrows(link.shard);
             case RECOVERY -> reporter.requestReport(link.shard);
