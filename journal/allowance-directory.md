@@ -50,5 +50,7 @@ forgets a redemption only when the directory's index passes its merge, even if n
   publish the difference. That is wrong: a value that went from A to B and back is not in the difference, and
   a store that fetched B from another hub would keep it. The hub fills the gap from the other hubs instead,
   and publishes a full segment only if they cannot.
+- **A replayed change is not published.** At first a restarted hub's next segment held every change since its snapshot,
+  or the whole shard if it had none, and every store fetched that. An unrelated change of timing made the existing test show it.
 - **Appends are not synced.** A sync a second on each shard would compete with Raft's. A file is synced
   when it is sealed, about twice a minute; a power loss costs the changes since.

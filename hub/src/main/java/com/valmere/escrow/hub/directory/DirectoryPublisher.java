@@ -67,7 +67,13 @@ public final class DirectoryPublisher implements AllowanceListener {
 
     @Override
     public void onAllowanceChanged(long ledgerIndex, long accountKey, long allowance) {
-        changes.put(accountKey, allowance);
+        if (ledgerIndex > directory.getLedgerIndex(context.id().group())) {
+            changes.put(accountKey, allowance);
+        } else {
+            // The replica replays its log. Publishing that again would send it to every store.
+            changes.clear();
+            changesFromIndex = ledgerIndex;
+        }
         lastChangeIndex = ledgerIndex;
     }
 
