@@ -1092,7 +1092,8 @@ paths:
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
                         reversals:
                           {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
-                        store: {type: integer, description: 'The store that is rebuilt, an old copy, or not fully listed.'}
+                        store:
+                          {type: integer, description: 'The store that is rebuilt, an old copy, or not fully listed.'}
                         after_position: {type: integer, description: 'unmerged_operations: the range follows it.'}
                         last_position: {type: integer, description: 'unmerged_operations: the end of the range.'}
                         archived_position: {type: integer, description: The end of the history before the gap.}

@@ -24,8 +24,8 @@ public final class LogReader {
     }
 
     /**
-     * Returns a nonzero hash that distinguishes {@code record} from the one that an old copy of the store wrote at its position.
-     * The hubs keep it, so it is a part of the protocol.
+     * Returns a nonzero hash that distinguishes {@code record} from the one that an old copy of the store wrote at
+     * its position. The hubs keep it, so it is a part of the protocol.
      */
     public static int computeFingerprint(LogRecord record) {
         Outcome outcome = record.getOutcome();

@@ -72,7 +72,8 @@ public final class Pruner {
 
     /**
      * A time that goes backward, precedes the store's first connection at {@code startTimeMs}, or lies in the hub's future,
-     * comes from a wrong clock. Its block has an unknown age, and counts as old only if a later block with a valid time does.
+     * comes from a wrong clock. Its block has an unknown age, and counts as old only if a later block with a valid
+     * time does.
      */
     private static long findPositionBefore(
             ArchiveStorage storage, List<Extent> extents, long startTimeMs, long timeMs, long nowMs)

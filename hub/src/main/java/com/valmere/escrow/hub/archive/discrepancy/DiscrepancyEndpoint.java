@@ -31,8 +31,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code GET /v1/discrepancies}: the gaps in stores' histories, then each shard's excess returns, then each shard's parked points.
- * A cursor is the index of such a section, and a position in it.
+ * {@code GET /v1/discrepancies}: the gaps in stores' histories, then each shard's excess returns, then each
+ * shard's parked points. A cursor is the index of such a section, and a position in it.
  */
 public final class DiscrepancyEndpoint {
     private static final Pattern CURSOR = Pattern.compile("(?:(\\d{1,3})-(\\d{1,19})|0)");
