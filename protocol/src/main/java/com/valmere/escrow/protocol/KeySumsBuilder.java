@@ -1,110 +1,118 @@
 package com.valmere.escrow.protocol;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
-import com.valmere.escrow.protocol.wire.RareSums;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** Sums events per key for one report. {@link KeySum} defines each sum. */
 public final class KeySumsBuilder {
-    private static final int ABSENT = -1;
+    // The sums' offsets in a row, which are also their bits in the encoded mask.
+    static final int SPENT = 0;
+    static final int CREDITED = 1;
+    static final int RETAINED = 2;
+    static final int RELEASED = 3;
+    static final int OVERDRAFT = 4;
+    static final int UNSOLD = 5;
 
-    private final Long2IntOpenHashMap indexByKey = new Long2IntOpenHashMap();
-    private final LongArrayList spentSums = new LongArrayList();
-    private final LongArrayList creditedSums = new LongArrayList();
-    private final Long2ObjectOpenHashMap<RareSums.Builder> rareSums = new Long2ObjectOpenHashMap<>();
+    private static final int SUM_COUNT = 6;
+    private static final long[] EMPTY_ROW = new long[SUM_COUNT];
+    private static final int ABSENT = -1;
+    private static final int BUFFER_SIZE_BYTES = 256;
+
+    private final Long2IntOpenHashMap rowOffsetByKey = new Long2IntOpenHashMap();
+    private final LongArrayList rows = new LongArrayList();
 
     public KeySumsBuilder() {
-        indexByKey.defaultReturnValue(ABSENT);
+        rowOffsetByKey.defaultReturnValue(ABSENT);
     }
 
     public int getKeyCount() {
-        return indexByKey.size();
+        return rowOffsetByKey.size();
     }
 
     public void addSpent(long key, long quantity) {
-        add(spentSums, key, quantity);
+        addQuantity(key, SPENT, quantity);
     }
 
     public void addCredited(long key, long quantity) {
-        add(creditedSums, key, quantity);
+        addQuantity(key, CREDITED, quantity);
     }
 
     public void addRetained(long key, long quantity) {
-        RareSums.Builder sums = getRareSums(key);
-        sums.setRetained(Math.addExact(sums.getRetained(), quantity));
+        addQuantity(key, RETAINED, quantity);
     }
 
     public void addReleased(long key, long quantity) {
-        RareSums.Builder sums = getRareSums(key);
-        sums.setReleased(Math.addExact(sums.getReleased(), quantity));
+        addQuantity(key, RELEASED, quantity);
     }
 
     public void addOverdraft(long key, long quantity) {
-        RareSums.Builder sums = getRareSums(key);
-        sums.setOverdraft(Math.addExact(sums.getOverdraft(), quantity));
+        addQuantity(key, OVERDRAFT, quantity);
     }
 
     public void addUnsold(long key, long quantity) {
-        RareSums.Builder sums = getRareSums(key);
-        sums.setUnsold(Math.addExact(sums.getUnsold(), quantity));
+        addQuantity(key, UNSOLD, quantity);
     }
 
     public void addAll(KeySums sums) {
         KeySumsReader.forEach(sums, sum -> {
             addSpent(sum.key, sum.spent);
             addCredited(sum.key, sum.credited);
-            if ((sum.retained | sum.released | sum.overdraft | sum.unsold) != 0) {
-                addRetained(sum.key, sum.retained);
-                addReleased(sum.key, sum.released);
-                addOverdraft(sum.key, sum.overdraft);
-                addUnsold(sum.key, sum.unsold);
-            }
+            addRetained(sum.key, sum.retained);
+            addReleased(sum.key, sum.released);
+            addOverdraft(sum.key, sum.overdraft);
+            addUnsold(sum.key, sum.unsold);
         });
     }
 
     public KeySums build() {
-        long[] flippedKeys = indexByKey.keySet().toLongArray();
+        long[] flippedKeys = rowOffsetByKey.keySet().toLongArray();
         // Flipping the sign bit makes a signed sort produce unsigned order.
         Arrays.setAll(flippedKeys, i -> flippedKeys[i] ^ Long.MIN_VALUE);
         Arrays.sort(flippedKeys);
 
-        KeySums.Builder result = KeySums.newBuilder();
-        long previousKey = 0;
-        for (int column = 0; column < flippedKeys.length; column++) {
-            long key = flippedKeys[column] ^ Long.MIN_VALUE;
-            int index = indexByKey.get(key);
-            result.addKeyDeltas(key - previousKey)
-                    .addSpent(spentSums.getLong(index))
-                    .addCredited(creditedSums.getLong(index));
-            RareSums.Builder rare = rareSums.get(key);
-            if (rare != null) {
-                result.addRareSums(rare.setColumnIndex(column));
+        ByteString.Output bytes = ByteString.newOutput();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_SIZE_BYTES);
+        try {
+            long previousKey = 0;
+            for (long flippedKey : flippedKeys) {
+                long key = flippedKey ^ Long.MIN_VALUE;
+                output.writeUInt64NoTag(key - previousKey);
+                writeSums(output, rowOffsetByKey.get(key));
+                previousKey = key;
             }
-            previousKey = key;
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return result.build();
+        return KeySums.newBuilder()
+                .setKeyCount(flippedKeys.length)
+                .setRows(bytes.toByteString())
+                .build();
     }
 
-    private void add(LongArrayList sums, long key, long quantity) {
-        int index = addKey(key);
-        sums.set(index, Math.addExact(sums.getLong(index), quantity));
-    }
-
-    private RareSums.Builder getRareSums(long key) {
-        addKey(key);
-        return rareSums.computeIfAbsent(key, _ -> RareSums.newBuilder());
-    }
-
-    private int addKey(long key) {
-        int index = indexByKey.putIfAbsent(key, spentSums.size());
-        if (index != ABSENT) {
-            return index;
+    private void writeSums(CodedOutputStream output, int rowOffset) throws IOException {
+        int mask = 0;
+        for (int sum = 0; sum < SUM_COUNT; sum++) {
+            mask |= rows.getLong(rowOffset + sum) == 0 ? 0 : 1 << sum;
         }
-        spentSums.add(0);
-        creditedSums.add(0);
-        return spentSums.size() - 1;
+        output.writeUInt32NoTag(mask);
+        for (; mask != 0; mask &= mask - 1) {
+            output.writeUInt64NoTag(rows.getLong(rowOffset + Integer.numberOfTrailingZeros(mask)));
+        }
+    }
+
+    private void addQuantity(long key, int sum, long quantity) {
+        int rowOffset = rowOffsetByKey.putIfAbsent(key, rows.size());
+        if (rowOffset == ABSENT) {
+            rowOffset = rows.size();
+            rows.addElements(rowOffset, EMPTY_ROW);
+        }
+        rows.set(rowOffset + sum, Math.addExact(rows.getLong(rowOffset + sum), quantity));
     }
 }

@@ -1,56 +1,79 @@
 package com.valmere.escrow.protocol;
 
+import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
-import com.valmere.escrow.protocol.wire.RareSums;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Reads what {@link KeySumsBuilder} wrote. */
 public final class KeySumsReader {
     private static final int BATCH_SIZE = 64;
 
-    private KeySumsReader() {}
+    /** Eight varints of ten bytes. */
+    private static final int MAX_ROW_SIZE_BYTES = 80;
 
-    /** Returns whether the columns have equal lengths, which {@link #forEach} requires, and no more rare sums. */
-    public static boolean isWellFormed(KeySums sums) {
-        return sums.getSpentCount() == sums.getKeyDeltasCount()
-                && sums.getCreditedCount() == sums.getKeyDeltasCount()
-                && sums.getRareSumsCount() <= sums.getKeyDeltasCount();
+    private final CodedInputStream input;
+    private long key;
+    private int mask;
+
+    private KeySumsReader(KeySums sums) {
+        this.input = sums.getRows().newCodedInput();
     }
 
-    /** Calls {@code consumer} once per key, each time with the same {@link KeySum} instance. */
+    /** Returns the key count, corrected to what the size of the rows allows, for use before they are validated. */
+    public static int getPlausibleKeyCount(KeySums sums) {
+        int sizeBytes = sums.getRows().size();
+        return Math.clamp(sums.getKeyCount(), sizeBytes / MAX_ROW_SIZE_BYTES, sizeBytes);
+    }
+
+    /**
+     * Calls {@code consumer} once per key, with instances that are reused afterwards.
+     *
+     * @throws IllegalArgumentException if the rows are malformed, or are not {@code key_count} many
+     */
     public static void forEach(KeySums sums, Consumer<KeySum> consumer) {
         forEach(sums, _ -> {}, consumer);
     }
 
     /** Also passes each batch of keys to {@code prefetcher} before their sums go to {@code consumer}. */
     public static void forEach(KeySums sums, Consumer<long[]> prefetcher, Consumer<KeySum> consumer) {
-        KeySum sum = new KeySum();
-        long[] keys = {};
-        int rareIndex = 0;
-        for (int column = 0; column < sums.getKeyDeltasCount(); column++) {
-            if (column % BATCH_SIZE == 0) {
-                keys = decodeKeys(sums, column, sum.key);
+        KeySumsReader reader = new KeySumsReader(sums);
+        KeySum[] batch = new KeySum[Math.clamp(sums.getKeyCount(), 0, BATCH_SIZE)];
+        Arrays.setAll(batch, _ -> new KeySum());
+        try {
+            for (int remainingCount = sums.getKeyCount(); remainingCount > 0; remainingCount -= BATCH_SIZE) {
+                long[] keys = new long[Math.min(BATCH_SIZE, remainingCount)];
+                for (int i = 0; i < keys.length; i++) {
+                    reader.readRow(batch[i]);
+                    keys[i] = batch[i].key;
+                }
                 prefetcher.accept(keys);
+                for (int i = 0; i < keys.length; i++) {
+                    consumer.accept(batch[i]);
+                }
             }
-            boolean hasRareSums = rareIndex < sums.getRareSumsCount()
-                    && sums.getRareSums(rareIndex).getColumnIndex() == column;
-            RareSums rare = hasRareSums ? sums.getRareSums(rareIndex++) : RareSums.getDefaultInstance();
-            sum.key = keys[column % BATCH_SIZE];
-            sum.spent = sums.getSpent(column);
-            sum.credited = sums.getCredited(column);
-            sum.retained = rare.getRetained();
-            sum.released = rare.getReleased();
-            sum.overdraft = rare.getOverdraft();
-            sum.unsold = rare.getUnsold();
-            consumer.accept(sum);
+            if (sums.getKeyCount() < 0 || !reader.input.isAtEnd()) {
+                throw new IllegalArgumentException("the rows do not end after key_count " + sums.getKeyCount());
+            }
+        } catch (IOException e) {
+            throw new IllegalArgumentException("the rows end before key_count " + sums.getKeyCount(), e);
         }
     }
 
-    private static long[] decodeKeys(KeySums sums, int firstColumn, long previousKey) {
-        long[] keys = new long[Math.min(BATCH_SIZE, sums.getKeyDeltasCount() - firstColumn)];
-        for (int i = 0; i < keys.length; i++) {
-            keys[i] = (i == 0 ? previousKey : keys[i - 1]) + sums.getKeyDeltas(firstColumn + i);
-        }
-        return keys;
+    private void readRow(KeySum row) throws IOException {
+        key += input.readUInt64();
+        mask = input.readUInt32();
+        row.key = key;
+        row.spent = readSum(KeySumsBuilder.SPENT);
+        row.credited = readSum(KeySumsBuilder.CREDITED);
+        row.retained = readSum(KeySumsBuilder.RETAINED);
+        row.released = readSum(KeySumsBuilder.RELEASED);
+        row.overdraft = readSum(KeySumsBuilder.OVERDRAFT);
+        row.unsold = readSum(KeySumsBuilder.UNSOLD);
+    }
+
+    private long readSum(int bit) throws IOException {
+        return (mask & (1 << bit)) == 0 ? 0 : input.readUInt64();
     }
 }

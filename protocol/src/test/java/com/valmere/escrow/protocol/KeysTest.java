@@ -1,7 +1,9 @@
 package com.valmere.escrow.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.valmere.escrow.protocol.wire.KeySums;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,5 +50,18 @@ class KeysTest {
         KeySumsReader.forEach(builder.build(), sum -> sums.add(List.of(sum.key, sum.spent, sum.overdraft)));
 
         assertThat(sums).containsExactly(List.of(0L, 7L, 0L), List.of(account, 0L, 2L), List.of(giftCard, 1L, 0L));
+    }
+
+    @Test
+    void sumsWithAWrongKeyCountAreRefused() {
+        KeySumsBuilder builder = new KeySumsBuilder();
+        builder.addSpent(1, 1);
+        builder.addSpent(2, 1);
+
+        for (int keyCount : new int[] {-1, 0, 1, 3, Integer.MAX_VALUE}) {
+            KeySums sums = builder.build().toBuilder().setKeyCount(keyCount).build();
+            assertThatIllegalArgumentException().isThrownBy(() -> KeySumsReader.forEach(sums, _ -> {}));
+            assertThat(KeySumsReader.getPlausibleKeyCount(sums)).isBetween(0, sums.getSerializedSize());
+        }
     }
 }

@@ -178,7 +178,7 @@ public final class StoreNode implements Node {
         }
         if (stateMachine.hasState()) {
             linkResources.directory().discardIfOlderThan(getState().getSeed());
-            linkResources.summarizer().discardSummary();
+            linkResources.summarizer().discardSummaries();
             uploader.getBlocks().discardBlocks(getBacklogStartPosition());
         }
     }
@@ -197,10 +197,10 @@ public final class StoreNode implements Node {
         StoreState state = getState();
         uploader.getBlocks().discardBlocks(getBacklogStartPosition());
         if (state.getMode() == Mode.PARTITIONED) {
-            uploader.getBlocks().prepareBlock(getBacklogStartPosition());
-            linkResources.summarizer().extendSummary(state);
+            uploader.getBlocks().prepareBlock(Math.max(getBacklogStartPosition(), state.getPartitionPosition()));
+            linkResources.summarizer().extendSummaries(state);
         } else {
-            linkResources.summarizer().discardSummary();
+            linkResources.summarizer().discardSummaries();
         }
     }
 

@@ -227,7 +227,7 @@ class HubLinkTest {
         assertThat(store.getMergedTotals(milk).spent).isEqualTo(200);
         assertThat(store.getMergedTotals(Keys.ofAccount("199")).credited).isEqualTo(3);
         assertThat(shard.acceptedReports)
-                .allMatch(report -> report.getSums().getKeyDeltasCount()
+                .allMatch(report -> report.getSums().getKeyCount()
                         <= StoreSettings.SMALL.reports().maxKeyCount() + 1);
     }
 
@@ -247,6 +247,25 @@ class HubLinkTest {
         assertThat(store.getMergedTotals(milk).spent).isEqualTo(200);
         assertThat(store.getMergedTotals(milk).credited).isEqualTo(20);
         assertThat(store.getSlice("milk")).isEqualTo(800 + store.getMergedTotals(milk).retained);
+    }
+
+    @Test
+    void aLongCutIsStagedAsTheEventsBeforeItAndOneSummary() {
+        store.cutLink();
+        store.sellItem("milk", 1);
+        store.waitForMode("partitioned");
+        for (int i = 0; i < 100; i++) {
+            store.sellItem("milk", 2);
+        }
+        store.simulator.runFor(2_000);
+        shard.acceptedReports.clear();
+
+        store.reconnectStore();
+
+        assertThat(shard.acceptedReports)
+                .filteredOn(HubLinkTest::isStagedPart)
+                .extracting(report -> report.getEndPosition() - report.getStartPosition())
+                .containsExactly(1L, 100L);
     }
 
     @Test

@@ -156,7 +156,7 @@ record ReportMerger(
                     report.getSums(),
                     keys -> table.prefetch(keys, session),
                     sum -> refillIfUsed(applySum(session, sum, isNewEpoch, claimedKeys), session, sum, isNewEpoch));
-            workCounts.mergedEntryCount += report.getSums().getKeyDeltasCount();
+            workCounts.mergedEntryCount += report.getSums().getKeyCount();
         }
         if (isNewEpoch) {
             watchedKeys.touchHeldBy(session);

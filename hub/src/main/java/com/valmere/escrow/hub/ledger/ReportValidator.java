@@ -55,10 +55,10 @@ final class ReportValidator implements Consumer<KeySum> {
             checkField(table.isValidKey(borrow.getKey()), "borrow key", borrow.getKey());
             requireQuantity("borrow quantity", borrow.getQuantity());
         }
-        if (KeySumsReader.isWellFormed(report.getSums())) {
+        try {
             KeySumsReader.forEach(report.getSums(), this);
-        } else {
-            checkField(false, "column length", report.getSums().getKeyDeltasCount());
+        } catch (IllegalArgumentException _) {
+            checkField(false, "key_count", report.getSums().getKeyCount());
         }
     }
 

@@ -201,7 +201,7 @@ final class Session implements Holder {
     private int getStagedEntryCount() {
         int count = 0;
         for (Report report : stagedReports) {
-            count += report.getSums().getKeyDeltasCount();
+            count += report.getSums().getKeyCount();
         }
         return count;
     }

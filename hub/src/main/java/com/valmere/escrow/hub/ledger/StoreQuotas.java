@@ -16,8 +16,7 @@ record StoreQuotas(EscrowTable table, Settings settings) {
     static final int DIRECTIVE_SIZE_BYTES = 256;
 
     private static final int MESSAGE_SIZE_BYTES = 512;
-    private static final int ENTRY_SIZE_BYTES = 32;
-    private static final int RARE_ENTRY_SIZE_BYTES = 80;
+    private static final int BORROW_SIZE_BYTES = 80;
 
     static long getSizeBytes(ExternalAction action) {
         return getSizeBytes(action.getSupplierCharge());
@@ -29,10 +28,11 @@ record StoreQuotas(EscrowTable table, Settings settings) {
         for (SupplierCharge charge : report.getSupplierChargesList()) {
             sizeBytes += getSizeBytes(charge);
         }
-        long keyCount = report.getSums().getKeyDeltasCount();
+        long keyCount = report.getSums().getKeyCount();
         if (report.getIsPartial()) {
-            long rareEntryCount = (long) report.getSums().getRareSumsCount() + report.getBorrowsCount();
-            sizeBytes += MESSAGE_SIZE_BYTES + keyCount * ENTRY_SIZE_BYTES + rareEntryCount * RARE_ENTRY_SIZE_BYTES;
+            sizeBytes += MESSAGE_SIZE_BYTES
+                    + report.getSums().getSerializedSize()
+                    + (long) report.getBorrowsCount() * BORROW_SIZE_BYTES;
         }
         // Far from the limit every key counts as unknown, which spares an ordinary report the lookups.
         long maxSizeBytes = sizeBytes + keyCount * BALANCE_SIZE_BYTES;

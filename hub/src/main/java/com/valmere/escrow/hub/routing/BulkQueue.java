@@ -12,7 +12,7 @@ final class BulkQueue {
     /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
     private static final int MAX_IN_FLIGHT_COST = 128_000;
 
-    /** Holds a full partial report from each of 300 stores. A decoded key takes 24 bytes. */
+    /** Holds a full partial report from each of 300 stores. A key takes about 6 bytes. */
     private static final int MAX_QUEUED_COST = 10_000_000;
 
     private record Entry(LedgerCommand command, int ownCost, int cost, CompletableFuture<CommandResult> result) {}

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.routing;
 
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Report;
 
 /** Estimates how long a command occupies its shard, in units of one merged key. */
@@ -17,7 +18,9 @@ public final class CommandCosts {
     private CommandCosts() {}
 
     public static int getCost(Report report) {
-        return report.getSums().getKeyDeltasCount() + report.getIntentsCount() + report.getSupplierChargesCount();
+        return KeySumsReader.getPlausibleKeyCount(report.getSums())
+                + report.getIntentsCount()
+                + report.getSupplierChargesCount();
     }
 
     static int getCost(LedgerCommand command) {

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
@@ -53,8 +54,10 @@ class StoreQuotaTest {
 
         assertThat(mergeReport(refused.toBuilder().setEpoch(refused.getEpoch() + 1)))
                 .isEqualTo(Status.STATUS_OK);
-        assertThat(chain.getBalance(refused.getSums().getKeyDeltas(0)).getBalance())
-                .isOne();
+        assertThat(refused.getSums().getKeyCount()).isPositive();
+        KeySumsReader.forEach(
+                refused.getSums(),
+                sum -> assertThat(chain.getBalance(sum.key).getBalance()).isOne());
     }
 
     @Test

@@ -65,9 +65,9 @@ public final class HistoryBlocks {
         });
     }
 
-    /** Prepares one more block of what follows {@code archivedPosition}, if the log has enough for one and no gap. */
-    public void prepareBlock(long archivedPosition) {
-        long afterPosition = Math.max(archivedPosition, preparedPosition);
+    /** Prepares one more block of what follows {@code startPosition}, if the log has enough for one and no gap. */
+    public void prepareBlock(long startPosition) {
+        long afterPosition = Math.max(startPosition, preparedPosition);
         long lastPosition = source.getLastPosition();
         if (isPreparing || lastPosition - afterPosition < MIN_PREPARED_POSITION_COUNT) {
             return;

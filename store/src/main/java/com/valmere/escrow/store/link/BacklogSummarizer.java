@@ -1,25 +1,26 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.runtime.NodeContext;
-import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
+import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sums the event log while a cut lasts, so that its report is ready when the link returns. Soft state of a node,
- * confined to the event loop.
+ * Sums the event log while a cut lasts, into one report for each shard, which the heal sends as it is. Soft state of a
+ * node, confined to the event loop.
  */
 public final class BacklogSummarizer {
     private static final Logger LOGGER = LoggerFactory.getLogger(BacklogSummarizer.class);
 
     private final NodeContext context;
     private final ReportSettings settings;
-    private @Nullable BacklogSummary summary;
+
+    /** Empty, or by shard and all of one range. They are partial once one is full, and then stop growing. */
+    private List<Report> summaries = List.of();
+
     private boolean isBuilding;
 
     public BacklogSummarizer(NodeContext context, ReportSettings settings) {
@@ -27,52 +28,52 @@ public final class BacklogSummarizer {
         this.settings = settings;
     }
 
-    /** Returns a builder that uses the summary where it can. */
-    ReportBuilder createBuilder(StoreState state) {
-        return new ReportBuilder(
-                state.getLog().createReader(),
-                state.getEffects(),
-                summary,
-                context.shardCount(),
-                Keys.getHomeShard(context.id().group(), context.shardCount()),
-                settings.maxKeyCount());
+    /** Returns the position at which the summaries start, or -1 if there are none. */
+    long getStartPosition() {
+        return summaries.isEmpty() ? -1 : summaries.getFirst().getStartPosition();
     }
 
-    /** Extends the summary of a partitioned store, if it lacks many events. */
-    public void extendSummary(StoreState state) {
-        long startPosition = summary == null ? chooseStartPosition(state) : summary.startPosition();
-        long endPosition = summary == null ? startPosition : summary.endPosition();
-        boolean isFull = summary != null && summary.isFull();
-        if (isBuilding || isFull || state.getLog().getPosition() - endPosition < settings.maxRegularEventCount()) {
+    Report getSummary(int shard) {
+        return summaries.get(shard - 1);
+    }
+
+    /** Begins the summaries of a partitioned store once its backlog is long, and then keeps them near the log's end. */
+    public void extendSummaries(StoreState state) {
+        List<Report> reports = summaries.isEmpty() ? createEmptyReports(state.getPartitionPosition()) : summaries;
+        long lastPosition = state.getLog().getPosition();
+        int minEventCount =
+                summaries.isEmpty() ? settings.maxRegularEventCount() : settings.maxUnstagedEventCount() / 2;
+        Report first = reports.getFirst();
+        if (isBuilding || first.getIsPartial() || lastPosition - first.getEndPosition() < minEventCount) {
             return;
         }
-        ReportBuilder builder = createBuilder(state);
-        for (int shard = 1; shard <= context.shardCount(); shard++) {
-            builder.addReport(Report.newBuilder().setShard(shard).setStartPosition(startPosition));
-        }
+        ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
+        reports.forEach(report -> builder.addReport(report.toBuilder()));
         isBuilding = true;
         context.loop()
-                .runInBackground(() -> BacklogSummary.of(builder.buildReports()))
+                .runInBackground(() -> builder.buildReports(lastPosition).stream()
+                        .map(Report.Builder::build)
+                        .toList())
                 .whenComplete((extended, failure) -> {
                     isBuilding = false;
-                    summary = extended;
+                    summaries = failure == null ? extended : List.of();
                     if (failure != null) {
                         LOGGER.error("cannot read the event log for a summary", failure);
                     }
                 });
     }
 
-    public void discardSummary() {
-        summary = null;
+    public void discardSummaries() {
+        summaries = List.of();
     }
 
-    /** A summary is useless if it starts before a shard's cursor, which the state has only as of some seconds ago. */
-    private long chooseStartPosition(StoreState state) {
-        return settings.maxUnstagedEventCount()
-                + IntStream.rangeClosed(1, context.shardCount())
-                        .mapToObj(state::getSession)
-                        .filter(session -> !session.isLive())
-                        .mapToLong(Session::getMergedPosition)
-                        .reduce(0, Math::max);
+    private List<Report> createEmptyReports(long position) {
+        return IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(shard -> Report.newBuilder()
+                        .setShard(shard)
+                        .setStartPosition(position)
+                        .setEndPosition(position)
+                        .build())
+                .toList();
     }
 }

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
+import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +25,6 @@ final class ReportBuilder {
     private final LogReader reader;
     private final Effects effects;
     private final Effects.Sink sink = this::addEffect;
-    private final @Nullable BacklogSummary summary;
     private final int homeShard;
     private final int maxKeyCount;
     private final List<Section> sections = new ArrayList<>();
@@ -33,85 +33,38 @@ final class ReportBuilder {
     private @Nullable LogRecord lastRecord;
     private boolean isFull;
 
-    ReportBuilder(
-            LogReader reader,
-            Effects effects,
-            @Nullable BacklogSummary summary,
-            int shardCount,
-            int homeShard,
-            int maxKeyCount) {
-        this.summary = summary;
+    ReportBuilder(int store, StoreState state, int maxKeyCount) {
         this.maxKeyCount = maxKeyCount;
-        this.reader = reader;
-        this.effects = effects;
-        this.homeShard = homeShard;
-        this.sectionByShard = new Section[shardCount];
+        this.reader = state.getLog().createReader();
+        this.effects = state.getEffects();
+        this.homeShard = Keys.getHomeShard(store, state.getShardCount());
+        this.sectionByShard = new Section[state.getShardCount()];
     }
 
-    /** Adds a report that has all its fields but the end position and the contents of the range. */
+    /** Adds a report, whose range and contents this builder extends. */
     void addReport(Report.Builder report) {
         Section section = new Section(report, new KeySumsBuilder());
         sections.add(section);
         sectionByShard[report.getShard() - 1] = section;
-        position = Math.min(position, report.getStartPosition());
+        position = Math.min(position, report.getEndPosition());
     }
 
-    List<Report.Builder> buildReports() throws IOException {
-        if (summary != null
-                && sections.stream()
-                        .allMatch(section -> section.report().getStartPosition() <= summary.startPosition())) {
-            scanThrough(summary.startPosition());
-            addSummary(summary);
-        }
-        scanThrough(reader.getEndPosition());
+    /** Extends the reports through {@code lastPosition}. They become partial if they end before the log does. */
+    List<Report.Builder> buildReports(long lastPosition) throws IOException {
+        sections.forEach(section -> section.sums().addAll(section.report().getSums()));
+        reader.scanRecords(position, lastPosition, this::addRecord);
         List<Report.Builder> reports = new ArrayList<>();
         for (Section section : sections) {
             Report.Builder report = section.report();
             if (position < reader.getEndPosition()) {
                 report.setIsPartial(true).clearBorrows();
             }
-            if (position > report.getStartPosition()) {
-                report.setEndFingerprint(computeEndFingerprint());
+            if (lastRecord != null && position > report.getEndPosition()) {
+                report.setEndPosition(position).setEndFingerprint(LogReader.computeFingerprint(lastRecord));
             }
-            reports.add(report.setEndPosition(Math.max(position, report.getStartPosition()))
-                    .setSums(section.sums().build()));
+            reports.add(report.setSums(section.sums().build()));
         }
         return reports;
-    }
-
-    /** A report that ends with the summary has not scanned its last record. */
-    private int computeEndFingerprint() throws IOException {
-        return lastRecord != null && lastRecord.getPosition() == position
-                ? LogReader.computeFingerprint(lastRecord)
-                : reader.readFingerprint(position);
-    }
-
-    private void scanThrough(long lastPosition) throws IOException {
-        if (!isFull) {
-            reader.scanRecords(position, lastPosition, this::addRecord);
-        }
-    }
-
-    /** If the summary does not fit, the reports end where it starts, and the next ones begin with it. */
-    private void addSummary(BacklogSummary summed) throws IOException {
-        List<Report> parts = new ArrayList<>();
-        for (Section section : sections) {
-            Report part = summed.parseReport(section.report().getShard());
-            int keyCount = section.sums().getKeyCount();
-            isFull |= keyCount > 0 && keyCount + part.getSums().getKeyDeltasCount() > maxKeyCount;
-            parts.add(part);
-        }
-        if (isFull) {
-            return;
-        }
-        for (int i = 0; i < sections.size(); i++) {
-            Section section = sections.get(i);
-            Report part = parts.get(i);
-            section.sums().addAll(part.getSums());
-            section.report().addAllIntents(part.getIntentsList()).addAllSupplierCharges(part.getSupplierChargesList());
-        }
-        position = summed.endPosition();
-        isFull = summed.isFull();
     }
 
     private boolean addRecord(LogRecord record) {
@@ -150,9 +103,9 @@ final class ReportBuilder {
         isFull |= sums.getKeyCount() >= maxKeyCount;
     }
 
-    /** Returns the section of {@code shard}, if its range includes the current record. */
+    /** Returns the section of {@code shard}, if it lacks the current record. */
     private @Nullable Section findSection(int shard) {
         Section section = sectionByShard[shard - 1];
-        return section != null && position > section.report().getStartPosition() ? section : null;
+        return section != null && position > section.report().getEndPosition() ? section : null;
     }
 }

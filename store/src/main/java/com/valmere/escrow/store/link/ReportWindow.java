@@ -86,7 +86,7 @@ final class ReportWindow {
 
     void trackReport(Report report) {
         boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
-        int weight = report.getSums().getKeyDeltasCount() > MAX_PIPELINED_KEY_COUNT ? MAX_REPORTS_IN_FLIGHT : 1;
+        int weight = report.getSums().getKeyCount() > MAX_PIPELINED_KEY_COUNT ? MAX_REPORTS_IN_FLIGHT : 1;
         if (unanswered.size() == MAX_TRACKED_COUNT) {
             unanswered.removeFirst();
         }

@@ -155,17 +155,14 @@ final class Reporter {
     }
 
     private void flushReports(boolean isTick) {
+        sendSummaries();
         List<Stream> inline = new ArrayList<>();
         List<Stream> regular = new ArrayList<>();
         List<Stream> backlog = new ArrayList<>();
         boolean isBacklogReady = true;
         for (Stream stream : streams) {
             long eventCount = getBacklog(stream);
-            boolean isReady = stream.isDue
-                    && !stream.isBuilding
-                    && stream.window.isOpen()
-                    && eventCount >= 0
-                    && !isWaitingForArchive(stream);
+            boolean isReady = isReady(stream);
             if (eventCount > settings.maxRegularEventCount()) {
                 isBacklogReady &= isReady;
             }
@@ -175,11 +172,38 @@ final class Reporter {
             }
         }
         buildInline(inline);
-        buildInBackground(regular);
+        buildInBackground(regular, state.getLog().getPosition());
         // Waiting for the other shards' replies lets one scan of a backlog serve them all.
         if (isBacklogReady || isTick) {
-            buildInBackground(backlog);
+            buildInBackground(backlog, state.getLog().getPosition());
         }
+    }
+
+    /** Sends a long cut's summaries, each after a report of the few events that precede it. */
+    private void sendSummaries() {
+        long startPosition = summarizer.getStartPosition();
+        List<Stream> preceding = new ArrayList<>();
+        List<Report.Builder> summaries = new ArrayList<>();
+        for (Stream stream : streams) {
+            if (isReady(stream) && stream.window.getNextStartPosition() < startPosition) {
+                preceding.add(stream);
+            } else if (isReady(stream) && stream.window.getNextStartPosition() == startPosition) {
+                stream.isDue = false;
+                summaries.add(createEmptyReport(stream)
+                        .mergeFrom(summarizer.getSummary(stream.shard))
+                        .setIsPartial(true));
+            }
+        }
+        buildInBackground(preceding, startPosition);
+        sendReports(summaries);
+    }
+
+    private boolean isReady(Stream stream) {
+        return stream.isDue
+                && !stream.isBuilding
+                && stream.window.isOpen()
+                && getBacklog(stream) >= 0
+                && !isWaitingForArchive(stream);
     }
 
     /**
@@ -200,19 +224,19 @@ final class Reporter {
             return;
         }
         try {
-            sendReports(createBuilder(dueStreams).buildReports());
+            sendReports(createBuilder(dueStreams).buildReports(state.getLog().getPosition()));
         } catch (IOException | CorruptStateException e) {
             LOGGER.error("cannot read the event log for a report", e);
         }
     }
 
-    private void buildInBackground(List<Stream> dueStreams) {
+    private void buildInBackground(List<Stream> dueStreams, long lastPosition) {
         if (dueStreams.isEmpty()) {
             return;
         }
         ReportBuilder builder = createBuilder(dueStreams);
         dueStreams.forEach(stream -> stream.isBuilding = true);
-        context.loop().runInBackground(builder::buildReports).whenComplete((reports, failure) -> {
+        context.loop().runInBackground(() -> builder.buildReports(lastPosition)).whenComplete((reports, failure) -> {
             dueStreams.forEach(stream -> stream.isBuilding = false);
             if (committer.isStopped()) {
                 return;
@@ -228,7 +252,7 @@ final class Reporter {
 
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
     private ReportBuilder createBuilder(List<Stream> dueStreams) {
-        ReportBuilder builder = summarizer.createBuilder(state);
+        ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
         for (Stream stream : dueStreams) {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)

@@ -28,6 +28,7 @@ public final class Session {
     private Mode mode;
     private long epoch;
     private long epochStartPosition;
+    private long partitionPosition;
     private long appliedDirective;
     private long mergedPosition;
     private boolean isRetired;
@@ -36,6 +37,7 @@ public final class Session {
         this.mode = ModeCodec.decodeMode(snapshot.getMode());
         this.epoch = snapshot.getEpoch();
         this.epochStartPosition = snapshot.getEpochStartPosition();
+        this.partitionPosition = snapshot.getPartitionPosition();
         this.appliedDirective = snapshot.getAppliedDirective();
         this.mergedPosition = snapshot.getMergedPosition();
         this.soldOutKeys = new LongOpenHashSet(snapshot.getSoldOutKeysList());
@@ -57,6 +59,11 @@ public final class Session {
 
     public long getEpochStartPosition() {
         return epochStartPosition;
+    }
+
+    /** Returns the position at which the session was last partitioned. No report of that epoch ends after it. */
+    public long getPartitionPosition() {
+        return partitionPosition;
     }
 
     public long getAppliedDirective() {
@@ -92,6 +99,8 @@ public final class Session {
             epoch++;
             epochStartPosition = position;
             soldOutKeys.clear();
+        } else if (target == Mode.PARTITIONED) {
+            partitionPosition = position;
         }
     }
 
@@ -111,6 +120,7 @@ public final class Session {
     void restartSession(StoreSeed seed) {
         epoch = seed.getEpoch();
         mergedPosition = seed.getPosition();
+        partitionPosition = seed.getPosition();
     }
 
     void markRetired() {
@@ -124,6 +134,7 @@ public final class Session {
                 .setMode(ModeCodec.encodeMode(mode))
                 .setEpoch(epoch)
                 .setEpochStartPosition(epochStartPosition)
+                .setPartitionPosition(partitionPosition)
                 .setAppliedDirective(appliedDirective)
                 .setMergedPosition(mergedPosition)
                 .setIsRetired(isRetired)

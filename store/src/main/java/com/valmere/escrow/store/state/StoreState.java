@@ -131,6 +131,14 @@ public final class StoreState {
         return worst;
     }
 
+    /** Returns the latest position at which a session that is now partitioned became so, or 0 if none is. */
+    public long getPartitionPosition() {
+        return sessions.stream()
+                .filter(session -> !session.isLive())
+                .mapToLong(Session::getPartitionPosition)
+                .reduce(0, Math::max);
+    }
+
     /** Returns the points that the store can redeem while it is cut off from the account's shard. */
     public long getPartitionedPoints(long accountKey, long allowance, long directoryIndex) {
         long remaining = getSpending(getShard(accountKey)).getRemainingAllowance(accountKey, allowance, directoryIndex);

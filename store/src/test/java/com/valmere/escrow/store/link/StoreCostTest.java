@@ -15,7 +15,6 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.LogFiles;
-import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
@@ -126,23 +125,19 @@ class StoreCostTest {
     }
 
     private static void reportBacklog(StoreStateMachine machine) throws IOException {
-        LogReader reader = machine.getState().getLog().createReader();
         List<Report> reports = new ArrayList<>();
         long startNs = System.nanoTime();
         for (long cursor = (long) SALE_COUNT - BACKLOG_SALE_COUNT;
                 cursor < SALE_COUNT;
                 cursor = reports.getLast().getEndPosition()) {
-            ReportBuilder builder = new ReportBuilder(
-                    reader,
-                    machine.getState().getEffects(),
-                    null,
-                    SHARD_COUNT,
-                    1,
-                    ReportSettings.DEFAULT.maxKeyCount());
+            ReportBuilder builder = new ReportBuilder(1, machine.getState(), ReportSettings.DEFAULT.maxKeyCount());
             for (int shard = 1; shard <= SHARD_COUNT; shard++) {
-                builder.addReport(Report.newBuilder().setShard(shard).setStartPosition(cursor));
+                builder.addReport(Report.newBuilder()
+                        .setShard(shard)
+                        .setStartPosition(cursor)
+                        .setEndPosition(cursor));
             }
-            builder.buildReports().forEach(report -> reports.add(report.build()));
+            builder.buildReports(SALE_COUNT).forEach(report -> reports.add(report.build()));
         }
         printFigure("backlog_report_ms", (System.nanoTime() - startNs) / 1e6);
         printFigure(
@@ -151,7 +146,7 @@ class StoreCostTest {
         long[] spent = {0};
         for (Report report : reports) {
             KeySumsReader.forEach(report.getSums(), sum -> spent[0] += sum.spent);
-            assertThat(report.getSums().getKeyDeltasCount())
+            assertThat(report.getSums().getKeyCount())
                     .isLessThanOrEqualTo(ReportSettings.DEFAULT.maxKeyCount() + LINE_COUNT);
         }
         assertThat(spent[0]).isEqualTo((long) BACKLOG_SALE_COUNT * LINE_COUNT);
