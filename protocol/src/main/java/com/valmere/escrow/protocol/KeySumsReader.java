@@ -21,10 +21,10 @@ public final class KeySumsReader {
         this.input = sums.getRows().newCodedInput();
     }
 
-    /** Returns the key count, corrected to what the size of the rows allows, for use before they are validated. */
-    public static int getPlausibleKeyCount(KeySums sums) {
+    /** Returns whether the size of the rows allows the key count, which then bounds the work of reading them. */
+    public static boolean hasPlausibleKeyCount(KeySums sums) {
         int sizeBytes = sums.getRows().size();
-        return Math.clamp(sums.getKeyCount(), sizeBytes / MAX_ROW_SIZE_BYTES, sizeBytes);
+        return sums.getKeyCount() >= sizeBytes / MAX_ROW_SIZE_BYTES && sums.getKeyCount() <= sizeBytes;
     }
 
     /**

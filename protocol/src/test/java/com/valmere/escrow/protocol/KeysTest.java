@@ -61,7 +61,7 @@ class KeysTest {
         for (int keyCount : new int[] {-1, 0, 1, 3, Integer.MAX_VALUE}) {
             KeySums sums = builder.build().toBuilder().setKeyCount(keyCount).build();
             assertThatIllegalArgumentException().isThrownBy(() -> KeySumsReader.forEach(sums, _ -> {}));
-            assertThat(KeySumsReader.getPlausibleKeyCount(sums)).isBetween(0, sums.getSerializedSize());
+            assertThat(KeySumsReader.hasPlausibleKeyCount(sums)).isEqualTo(keyCount >= 0 && keyCount <= 3);
         }
     }
 }

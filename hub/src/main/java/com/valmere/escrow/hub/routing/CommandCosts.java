@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.routing;
 
 import com.valmere.escrow.hub.wire.LedgerCommand;
-import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Report;
 
 /** Estimates how long a command occupies its shard, in units of one merged key. */
@@ -18,9 +17,7 @@ public final class CommandCosts {
     private CommandCosts() {}
 
     public static int getCost(Report report) {
-        return KeySumsReader.getPlausibleKeyCount(report.getSums())
-                + report.getIntentsCount()
-                + report.getSupplierChargesCount();
+        return report.getSums().getKeyCount() + report.getIntentsCount() + report.getSupplierChargesCount();
     }
 
     static int getCost(LedgerCommand command) {

@@ -77,8 +77,8 @@ public final class Gateway {
         for (Report report : PARSER.parseFrom(payload).getReportsList()) {
             boolean isKnownShard = report.getShard() >= 1 && report.getShard() <= context.shardCount();
             // The queues behind the gateway measure a report by its keys and actions.
-            boolean isBounded =
-                    KeySumsReader.isWellFormed(report.getSums()) && report.getBorrowsCount() <= MAX_BORROW_COUNT;
+            boolean isBounded = KeySumsReader.hasPlausibleKeyCount(report.getSums())
+                    && report.getBorrowsCount() <= MAX_BORROW_COUNT;
             if (report.getStore() == storeNode.group() && isKnownShard && isBounded) {
                 routeReport(storeNode, report);
             } else {
