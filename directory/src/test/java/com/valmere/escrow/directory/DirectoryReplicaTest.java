@@ -6,6 +6,7 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.Seeds;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -24,9 +25,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two hubs publish one history in different batches, and a store's leader and follower fetch it. */
 class DirectoryReplicaTest {
@@ -134,8 +136,12 @@ class DirectoryReplicaTest {
         }
     }
 
+    static LongStream listSeeds() {
+        return Seeds.selectSeeds(1, 4);
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @MethodSource("listSeeds")
     void allowancesNeverPrecedeTheIndexUnderFaults(long seed) throws IOException {
         startChain(seed, 45_000);
         simulator

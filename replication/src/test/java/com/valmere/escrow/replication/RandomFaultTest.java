@@ -3,6 +3,7 @@ package com.valmere.escrow.replication;
 import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.Seeds;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
@@ -27,7 +28,9 @@ class RandomFaultTest {
     private boolean isLoadRunning = true;
 
     static LongStream getSeeds() {
-        return LongStream.range(Long.getLong("firstSeed", 0), Long.getLong("seeds", 25));
+        long firstSeed = Long.getLong("firstSeed", 0);
+        Long endSeed = Long.getLong("seeds");
+        return endSeed == null ? Seeds.selectSeeds(firstSeed, 25) : LongStream.range(firstSeed, endSeed);
     }
 
     @ParameterizedTest

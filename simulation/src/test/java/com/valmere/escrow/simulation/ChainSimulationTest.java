@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.simulator.Seeds;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -14,7 +15,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ChainSimulationTest {
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("simulation.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 16));
+        Long seedCount = Long.getLong("simulation.seedCount");
+        return seedCount == null
+                ? Seeds.selectSeeds(firstSeed, 16)
+                : LongStream.range(firstSeed, firstSeed + seedCount);
     }
 
     @ParameterizedTest(name = "seed {0}")

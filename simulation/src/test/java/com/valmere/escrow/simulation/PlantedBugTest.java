@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 import com.valmere.escrow.runtime.Timeouts;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ class PlantedBugTest {
 
     @ParameterizedTest
     @EnumSource
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
     void modelReportsViolatedPromise(PlantedBug bug) throws ReflectiveOperationException {
         LongConsumer buggyRun = bug.loadBuggyRun();
 

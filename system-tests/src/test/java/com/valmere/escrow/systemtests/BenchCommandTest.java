@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +26,7 @@ class BenchCommandTest {
 
     @Test
     @DedicatedChain(storeCount = 2)
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
     void scenariosPassTheirChecks(TestChain chain) throws IOException {
         assertThat(runBench(
                         chain,

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
@@ -43,6 +44,7 @@ class PlantedBugTest {
 
     @ParameterizedTest
     @MethodSource("listBugs")
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
     void checkerDetectsPlantedBug(Bug bug) throws IOException {
         var editor = new HistoryEditor();
 

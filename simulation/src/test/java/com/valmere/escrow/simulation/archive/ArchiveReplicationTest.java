@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.Seeds;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -15,8 +16,10 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveReplicationTest {
@@ -242,8 +245,12 @@ class ArchiveReplicationTest {
         cluster.assertCompleteHistory(1, 1);
     }
 
+    static LongStream listSeeds() {
+        return Seeds.selectSeeds(1, 4);
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @MethodSource("listSeeds")
     void storesEachOperationOnceWithTwoUploadersAndRandomFaults(long seed) {
         cluster = new ArchiveCluster(seed, 1);
         cluster.startUploader(NodeId.ofStore(1, 2), () -> 2);
