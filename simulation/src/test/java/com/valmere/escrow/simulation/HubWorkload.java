@@ -61,7 +61,7 @@ final class HubWorkload {
             importRows.put(Key.ofItem(sku), new ProductRow(sku, sku, "each", stock));
         }
         for (String account : plan.accounts().subList(0, plan.accounts().size() * 2 / 3)) {
-            int homeStore = 1 + random.nextInt(plan.storeCount());
+            int homeStore = Math.min(1 + random.nextInt(plan.storeCount()), plan.getInitialStoreCount());
             importRows.put(Key.ofAccount(account), new AccountRow(account, random.nextLong(300), homeStore));
         }
     }

@@ -80,4 +80,8 @@ record RunPlan(
                 random.nextInt(20, 200),
                 random.nextInt(300, 3_000));
     }
+
+    int getInitialStoreCount() {
+        return storeCount - (opensLastStoreLate ? 1 : 0);
+    }
 }

@@ -52,8 +52,7 @@ public final class SeededRun {
         supplier = new FaultySupplier(simulator, model, plan.supplierDeduplicates());
         Receiver receiver =
                 new Receiver(URI.create("http://supplier.invalid/"), plan.supplierDeduplicates() ? Long.MAX_VALUE : 0);
-        HubSettings hubSettings =
-                new HubSettings(plan.storeCount() - (plan.opensLastStoreLate() ? 1 : 0), receiver, null, supplier);
+        HubSettings hubSettings = new HubSettings(plan.getInitialStoreCount(), receiver, null, supplier);
         replicas = new ObservedReplicas(simulator, plan.snapshotIntervalEntries(), model);
         cluster = new SimulatedCluster(
                 simulator,
