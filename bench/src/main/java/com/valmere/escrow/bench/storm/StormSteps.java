@@ -2,6 +2,7 @@ package com.valmere.escrow.bench.storm;
 
 import com.valmere.escrow.bench.backlog.Backlog;
 import com.valmere.escrow.bench.backlog.BacklogPlan;
+import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.ProcessChain;
@@ -47,6 +48,7 @@ public final class StormSteps {
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
     private static final int CONCURRENT_IMPORT_COUNT = 16;
+    private static final int MAX_IMPORT_ATTEMPT_COUNT = 3;
 
     /** A slow seller is in about 10 of these baskets. */
     private static final int DEMAND_SAMPLE_SIZE = 200_000;
@@ -69,18 +71,27 @@ public final class StormSteps {
 
     /**
      * Tells the hubs a day of each cut-off store's demand, at the rate of its backlog, as they would have learned it.
-     * With the even split of a new chain, the stores end the cut with empty slices of their slow sellers.
+     * With the even split of a new chain, the stores end the cut with empty slices of their slow sellers. A store that
+     * loses its session meanwhile misses grants, so the import is repeated until it grants nothing.
      */
     public void importDemand(long backlogSize) {
-        run.progress().accept("Importing a day of demand of " + cutStores.size() + " stores.");
         HubApi hub = new HubApi(chain, 1);
         long salesPerDay = backlogSize * Duration.ofDays(1).dividedBy(BacklogPlan.CUT_DURATION);
-        ParallelTasks.runAll(
-                cutStores,
-                CONCURRENT_IMPORT_COUNT,
-                store -> ChainImport.importDemand(
-                        hub, run.traffic(), store, salesPerDay, Math.min(salesPerDay, DEMAND_SAMPLE_SIZE)));
-        hub.waitForPropagation();
+        long grantCount = -1;
+        for (int attempt = 0; attempt < MAX_IMPORT_ATTEMPT_COUNT && readGrantCount(hub) != grantCount; attempt++) {
+            grantCount = readGrantCount(hub);
+            run.progress().accept("Importing a day of demand of " + cutStores.size() + " stores.");
+            ParallelTasks.runAll(
+                    cutStores,
+                    CONCURRENT_IMPORT_COUNT,
+                    store -> ChainImport.importDemand(
+                            hub, run.traffic(), store, salesPerDay, Math.min(salesPerDay, DEMAND_SAMPLE_SIZE)));
+            hub.waitForPropagation();
+        }
+    }
+
+    private static long readGrantCount(HubApi hub) {
+        return hub.execute(Call.ofGet("/v1/summary")).required("grant_count").longValue();
     }
 
     public void stockPlantedItems() {
