@@ -44,8 +44,33 @@ With the last change, and tests that start 21 more nodes, the run took 17:43.
 
 A node's start is 2 CPU-seconds alone and up to 3.5 among 30 others, and its profile is flat: a quarter each for C1, the
 main thread (half of that is TLS), and the first messages in the interpreter. So the goal is out of reach while the tests
-start 190 processes. Fewer shards or restarts would change what the fault tests cover, and leaving the slowest tests to
-CI would hide them from a contributor. Neither was done.
+start 190 processes. Fewer shards or restarts would change what the fault tests cover.
+
+## Leaving repetitions to CI
+
+`-Dextended` has three quarters of four randomized tests' seeds, both sets of planted bugs, and the benchmarks on real processes.
+The goal is still missed. The machine's speed varied more than the change gained: the same compilation took Maven 151 to 243
+CPU-seconds, whatever the VM's own load average. So only runs made at the same time compare well.
+
+| Run on two cores | Wall time | Maven, CPU s | Simulation, CPU s | Nodes, CPU s |
+|---|---|---|---|---|
+| Before | 15:25 | 211 | 150 | 827, in 188 processes |
+| After | 13:45 | 151 | 65 | 872, in 170 |
+| After, at `5b90364` | 16:46 | 243 | 96 | 999, in 170 |
+
+Relative to Maven's time, the simulation costs 40% less. The benchmarks had taken 78 s. Running the hub's test classes in
+parallel was not measured alone. These were tried, the first four beside an unchanged run, and none was kept:
+
+| Change | Result |
+|---|---|
+| Default compile thresholds, and the serial collector for hubs | 817 s against 825 |
+| Default thresholds and inlining | 822 s against 825 |
+| The history check with no other chain running | System tests in 751 s against 772; the check itself in 106 s, not 214 |
+| The runbooks too | 726 s against 772, but twice the idle time, which a faster machine would not hide |
+| Error Prone loaded once, by `plexus-compiler-javac-errorprone` | Not available for the compiler plugin's version |
+
+An idle node takes 20 to 30 ms of CPU a second, and a test's load lasts as long as its restarts, so two chains on two cores
+prolong each other. What is left to move is Error Prone and the formatter (115 CPU s), or tests of promises and of the docs.
 
 ## The demo
 
