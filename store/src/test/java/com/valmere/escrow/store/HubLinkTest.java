@@ -250,7 +250,8 @@ class HubLinkTest {
     }
 
     @Test
-    void aLongCutIsStagedAsTheEventsBeforeItAndOneSummary() {
+    void aLongCutStagesOnlyTheEventsBeforeItAndOneSummary() {
+        store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(800));
         store.cutLink();
         store.sellItem("milk", 1);
         store.waitForMode("partitioned");
@@ -258,6 +259,8 @@ class HubLinkTest {
             store.sellItem("milk", 2);
         }
         store.simulator.runFor(2_000);
+        // A staged report of this sale would queue behind other stores' backlogs, while the new epoch's lease runs.
+        store.sellItem("milk", 3);
         shard.acceptedReports.clear();
 
         store.reconnectStore();

@@ -240,7 +240,8 @@ public final class HubLink {
             link.stagingTarget = position;
         }
         if (link.stagingTarget - reply.getCursor() > maxUnstagedEventCount) {
-            if (reporter.getWindow(link.shard).getNextStartPosition() < link.stagingTarget) {
+            // A short rest is not staged: it would queue behind other stores' backlogs while the new lease runs.
+            if (link.stagingTarget - reporter.getWindow(link.shard).getNextStartPosition() > maxUnstagedEventCount) {
                 reporter.requestReport(link.shard);
             }
             return;
