@@ -39,15 +39,53 @@ the sale path, and the benchmark gained a day of learned demand after the first 
   30 nodes return their memory together. It is a pause that every node still takes once, two minutes after a long cut.
 - **Priorities** matter only on a machine without spare cores, and only within one scheduling group.
 
+In the last row, the first two seconds after the heal still had a p99 of 200 ms: ten leaders on eight cores each rebuilt a
+report of 178,000 keys, and thirty nodes applied their refills, all in code that had never run. On the
+[full chain](full-chain.md#the-second-run), with 38 processes a VM, the whole window's p99 was 73 ms.
+
+## Sending the summary as it is
+
+A profile of the heal showed that the summary saved less than intended. The leader parsed it, hashed and sorted it together
+with the events before and after it, and did so again for each resend. Worse, a session that lapsed during recovery made all
+three nodes sum the whole backlog anew, because the summary started at the last recorded cursor.
+
+- A session now records the position at which it was partitioned. The summary and the prepared blocks start there.
+- The summary follows the log within 2,048 events, and is sent unchanged, after a small report of what precedes it.
+- Sums are an opaque byte string. With Protobuf columns, the loop still spent 300 ms of a busy machine's time to serialize
+  them in the interpreter, and the gateway and the shard's leader each decoded and encoded them once more.
+
+19 cut-off stores on one machine, with 4.75 store processes a core and a RAM disk; one run each. The machine was shared,
+and the share of short baskets differed between runs (see below), so only the first second compares well.
+
+| Version | Background CPU in the first 3 s, s | p99 of the worst early second, ms |
+|---|---|---|
+| Before | 5.7 | 709 |
+| The summary as it is, and opaque sums | 0.9 | 401 |
+| The same, with the compilers at nice 19 in place of 12. Not kept. | 1.6 | 391 |
+
+The first change alone ran only at a higher density, where it was no better than before: the serialization had moved from
+seconds 1 to 3 into the first. Class loading was another suspect, and is about 25 ms a leader.
+
+## Three wrong measurements
+
+- **Lost grants.** With one seed, the backlog had between 7,000 and 387,000 refused baskets. Sessions lapsed during the
+  import of demand, and the fence cancelled its grants; those stores then ran out, and over 1% of their sales waited for a
+  borrow. Comparing epochs missed some lapses, because the API shows only a store's highest. The benchmark now repeats the
+  import until it grants nothing. That cut the recovering stores' refusals at the heal from 1% to 0.2% of sales.
+- **A rate limit on the whole VM.** The first run with 301 stores had a p99 of 114 ms and a median of 55 ms for six seconds, on
+  VMs with idle cores. The limit also applied to the traffic within a store, which queued behind the history. Its
+  balances took 22.8 s and its history 31.3 s. (Some generators started 1 s early, and their files were relabelled to merge them.)
+  With the limit on the way to the hubs alone, and 40 s more of warm-up for the slowest VMs to finish their summaries, the p99 was 43 ms.
+- **A wall-clock profiler** on 15 of 57 nodes doubled the tail that it was to explain.
+
+## A regression, found in the logs
+
+In both runs a third of the recoveries lapsed after 2.5 s. Once the summary no longer reached the log's end, the store staged the
+rest too. That report queued behind 300 backlogs, and the new epoch's first report behind it. A short rest now goes with the
+first report. The 301-store figures in docs/performance.md are from before this fix.
+
 ## What is left
 
-In the last row, the first two seconds after the heal still had a p99 of 200 ms: ten leaders on eight cores each rebuilt a
-report of 178,000 keys, and thirty nodes applied their refills, all in code that had never run.
-
-## An epoch that lapsed after 140 ms
-
-A reply to a probe that the proxy had held through a cut arrived 2.86 s after the probe was sent, and began an epoch with what
-was left of the 3 s lease. The store was partitioned again before that epoch's first reply, and refused a signup on a healed link.
-An epoch now needs half a lease, which covers another round trip as slow as the last. Refusing shorter leases for good would stop
-every merge on a link with a round trip above 1.5 s, so the store takes one after 3 s. Letting later replies to the old epoch's
-probes extend the lease would not have helped: the next one came 210 ms after the lapse.
+The first seconds still have a p99 of 300 ms, and one store in seven changes its leader in them. A leader makes three TLS
+handshakes of 25 ms each, and runs code that it has never run: the benchmark restarts nodes during the cut, which a real
+cut does not. The profile is flat. A shard merges 15 to 30 stores a second, and a recovering store's borrows time out until its turn.
