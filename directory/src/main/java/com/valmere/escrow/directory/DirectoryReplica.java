@@ -37,14 +37,24 @@ public final class DirectoryReplica {
     public DirectoryReplica(NodeContext context) {
         this.context = context;
         try {
-            Disk root = context.disk().openDirectory(DIRECTORY_NAME);
             for (int shard = 1; shard <= context.shardCount(); shard++) {
-                shards.add(new ShardDirectory(context.loop(), root.openDirectory("shard-" + shard), shard));
+                shards.add(new ShardDirectory(context.loop(), openShardDirectory(context.disk(), shard), shard));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create the directory " + DIRECTORY_NAME, e);
         }
         context.network().subscribe(Channel.DIRECTORY, this::handleMessage);
+    }
+
+    /** Durably deletes every page in the data directory {@code disk} of a stopped node. */
+    public static void deleteFiles(Disk disk, int shardCount) throws IOException {
+        for (int shard = 1; shard <= shardCount; shard++) {
+            Disk shardDirectory = openShardDirectory(disk, shard);
+            for (String name : shardDirectory.listFiles()) {
+                shardDirectory.delete(name);
+            }
+            shardDirectory.syncDirectory();
+        }
     }
 
     /** Returns 0 for an account that the directory does not list. Reads one page of each segment, newest first. */
@@ -81,6 +91,10 @@ public final class DirectoryReplica {
 
     void answerLongPolls() {
         longPolls.entrySet().removeIf(poll -> tryAnswer(poll.getKey(), poll.getValue()));
+    }
+
+    private static Disk openShardDirectory(Disk disk, int shard) throws IOException {
+        return disk.openDirectory(DIRECTORY_NAME).openDirectory("shard-" + shard);
     }
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {

@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
@@ -29,11 +30,12 @@ import tools.jackson.databind.JsonNode;
 /** A simulated chain of three stores and two shards on production nodes, with three items and one account. */
 abstract class ChainFixture {
     static final List<NodeId> HUB_NODES = List.of(NodeId.ofHub(1, 1), NodeId.ofHub(2, 2));
+    static final int SHARD_COUNT = 2;
     static final String ACCOUNT = "4711";
     static final long SETTLE_TIME_MS = 15_000;
     static final long COMPACTION_TIME_MS = 140_000;
 
-    final Simulator simulator = new Simulator(1, 2);
+    final Simulator simulator = new Simulator(1, SHARD_COUNT);
     final ApiClient client = new ApiClient(simulator, _ -> false);
     SimulatedCluster cluster;
     int supplierRequestCount;
@@ -81,6 +83,9 @@ abstract class ChainFixture {
             SimulatedHost host = simulator.getHost(node);
             host.crash();
             host.replaceDisk(backups.get(node));
+            if (node.role() == NodeId.Role.HUB) {
+                DirectoryReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
+            }
             RaftReplicaFactory.trustDisk(host.getDisk(), node);
         }
         // The last messages of the lost nodes would show the restored ones that they are copies.

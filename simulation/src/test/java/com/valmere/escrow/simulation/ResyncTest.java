@@ -2,6 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The steps of {@code escrow store resync}, after a restore of the hubs. */
@@ -100,8 +102,9 @@ class ResyncTest extends ChainFixture {
                 .isEqualTo(position);
     }
 
-    @Test
-    void storesForgetTheAllowancesOfTheLostLedger() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesForgetTheAllowancesOfTheLostLedger(boolean isOtherShardBackedUpLater) throws IOException {
         // Takes every shard's Raft index beyond what the restored ledger reaches in this test.
         for (int i = 0; i < 200; i++) {
             callHub("PUT", "/v1/settings", Map.of());
@@ -109,6 +112,12 @@ class ResyncTest extends ChainFixture {
         callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 400))));
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isPositive();
+        if (isOtherShardBackedUpLater) {
+            // Those nodes' directories mirror the account's shard beyond the end of its restored log.
+            int shard = Keys.getShard(Keys.ofAccount("77"), SHARD_COUNT);
+            backups.putAll(createBackups(
+                    hubNodes.stream().filter(node -> node.group() != shard).toList()));
+        }
         restoreHubs();
         callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 0))));
 
@@ -117,7 +126,10 @@ class ResyncTest extends ChainFixture {
             simulator.runFor(SETTLE_TIME_MS);
         }
 
-        assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isZero();
+        assertThat(STORES)
+                .extracting(store ->
+                        readStore(store, "/v1/accounts/77").get("slice").asLong())
+                .containsOnly(0L);
         assertThat(readStore(2, "/v1/accounts/" + ACCOUNT).get("slice").asLong())
                 .isPositive();
     }

@@ -1,8 +1,10 @@
 package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +40,10 @@ public final class DataDirectories {
             if (!DiskSeals.isFormatted(disk)) {
                 throw new IOException("cannot trust " + config.id() + ": " + directory + " holds no data of this node."
                         + " Move its data directory there, or start it empty without this command.");
+            }
+            if (config.id().role() == NodeId.Role.HUB) {
+                // Its allowances come from other nodes too, so they may be ahead of every restored Raft log.
+                DirectoryReplica.deleteFiles(disk, config.settings().shardCount());
             }
             RaftReplicaFactory.trustDisk(disk, config.id());
         }

@@ -129,6 +129,18 @@ class NodeProcessTest {
     }
 
     @Test
+    void trustingAHubNodeDeletesItsAllowances() throws IOException {
+        Path stoppedNode = directory.getConfigFile(NodeId.ofHub(2, 1));
+        DataDirectories.formatDirectory(stoppedNode);
+        Path allowances = Path.of(NodeConfig.read(stoppedNode).dataDirectory(), "allowances", "shard-1");
+        Files.createFile(Files.createDirectories(allowances).resolve("segment"));
+
+        DataDirectories.trustDirectory(stoppedNode);
+
+        assertThat(allowances).isEmptyDirectory();
+    }
+
+    @Test
     void closesItsDataDirectoryToOtherUsers() throws IOException {
         assertThat(Files.getPosixFilePermissions(Path.of(config.dataDirectory())))
                 .isEqualTo(PosixFilePermissions.fromString("rwx------"));
