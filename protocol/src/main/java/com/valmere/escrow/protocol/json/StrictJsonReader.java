@@ -16,7 +16,6 @@ import tools.jackson.core.TokenStreamContext;
  * current token. It never skips a value, so nesting is bounded by the schema that the caller follows.
  */
 public final class StrictJsonReader {
-
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
 
     private final JsonParser parser;
