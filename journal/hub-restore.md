@@ -24,6 +24,8 @@ for a seed whose archived position equals its own, so the check that was the ope
 - **A wrong guess: the hubs' own copies match their backup.** A node mirrors every shard's directory, and a backup stops the
   nodes at different times. With one shard backed up later, two of three stores got an allowance of 384 for an account with no
   points. `host trust` now deletes a hub node's copy. It cannot tell a restore from a move, so a move costs a full transfer too.
+- **Deleting once was not enough.** An idle leader asks its followers for pages, and one that had not applied the resync yet gave
+  it the lost ledger's again. A follower now answers after a read barrier. An epoch in the request would have changed the protocol.
 - **A wrong guess: a restarted store can sell once one shard has answered.** `ResyncTest`, whose tills retry throughout, got
   final `unknown_item` refusals, because the other shard's catalog had not arrived. A store that has taken a seed now
   answers 503 until it is connected to every shard. A rebuilt store had the same defect.

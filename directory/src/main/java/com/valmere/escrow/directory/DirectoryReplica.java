@@ -33,6 +33,7 @@ public final class DirectoryReplica {
     private final List<ShardDirectory> shards = new ArrayList<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final Map<NodeId, PageRequest> longPolls = new LinkedHashMap<>();
+    private Supplier<CompletableFuture<Void>> fallbackBarrier = () -> CompletableFuture.completedFuture(null);
 
     public DirectoryReplica(NodeContext context) {
         this.context = context;
@@ -72,6 +73,11 @@ public final class DirectoryReplica {
         Subscription subscription = new Subscription(context, this, firstShard, lastShard, sources);
         subscriptions.add(subscription);
         return subscription;
+    }
+
+    /** Answers a client whose fallback this node is only after {@code barrier} completes, and not at all if it fails. */
+    public void setFallbackBarrier(Supplier<CompletableFuture<Void>> barrier) {
+        fallbackBarrier = barrier;
     }
 
     /** Stores {@code pages} and passes them on. Completes with whether any of them was new. */
@@ -114,7 +120,9 @@ public final class DirectoryReplica {
             throw new InvalidProtocolBufferException("a page request names a shard outside 1 to " + shards.size());
         }
         longPolls.remove(client);
-        if (!tryAnswer(client, request) && request.getIsLongPoll()) {
+        if (!request.getIsLongPoll()) {
+            fallbackBarrier.get().thenRun(() -> tryAnswer(client, request));
+        } else if (!tryAnswer(client, request)) {
             longPolls.put(client, request);
         }
     }

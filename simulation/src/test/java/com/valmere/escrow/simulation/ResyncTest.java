@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -105,13 +106,7 @@ class ResyncTest extends ChainFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void storesForgetTheAllowancesOfTheLostLedger(boolean isOtherShardBackedUpLater) throws IOException {
-        // Takes every shard's Raft index beyond what the restored ledger reaches in this test.
-        for (int i = 0; i < 200; i++) {
-            callHub("PUT", "/v1/settings", Map.of());
-        }
-        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 400))));
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isPositive();
+        importAccountAfterBackup();
         if (isOtherShardBackedUpLater) {
             // Those nodes' directories mirror the account's shard beyond the end of its restored log.
             int shard = Keys.getShard(Keys.ofAccount("77"), SHARD_COUNT);
@@ -119,19 +114,29 @@ class ResyncTest extends ChainFixture {
                     hubNodes.stream().filter(node -> node.group() != shard).toList()));
         }
         restoreHubs();
-        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 0))));
+        importAccount(0);
 
-        for (String step : List.of("fence", "rebuild?resync=merge", "rebuild?resync=restart")) {
-            STORES.forEach(store -> callStoreStep(store, step));
-            simulator.runFor(SETTLE_TIME_MS);
-        }
+        resyncStores();
 
-        assertThat(STORES)
-                .extracting(store ->
-                        readStore(store, "/v1/accounts/77").get("slice").asLong())
-                .containsOnly(0L);
-        assertThat(readStore(2, "/v1/accounts/" + ACCOUNT).get("slice").asLong())
-                .isPositive();
+        assertOnlyRestoredAllowances();
+    }
+
+    @Test
+    void followerThatMissesTheResyncDoesNotServeTheAllowancesOfTheLostLedger() throws IOException {
+        importAccountAfterBackup();
+        restoreHubs();
+        importAccount(0);
+        SimulatedNetwork.Cut cut = simulator
+                .getNetwork()
+                .addFilter((sender, receiver, channel, _) ->
+                        channel == Channel.DIRECTORY || !(isLastStoreNode(sender) || isLastStoreNode(receiver)));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        resyncStores();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertOnlyRestoredAllowances();
     }
 
     @ParameterizedTest
@@ -159,14 +164,45 @@ class ResyncTest extends ChainFixture {
         simulator.runFor(stepMs);
         callHub("POST", "/v1/imports/products", rows);
         simulator.runFor(SETTLE_TIME_MS);
-        for (String step : List.of("fence", "rebuild?resync=merge", "rebuild?resync=restart")) {
-            STORES.forEach(store -> callStoreStep(store, step));
-            simulator.runFor(SETTLE_TIME_MS);
-        }
+        resyncStores();
 
         assertThat(callHub("GET", "/v1/items/cocoa", null).get("on_hand").asLong())
                 .isEqualTo(88);
         assertCleanAudit();
+    }
+
+    private void importAccountAfterBackup() {
+        // Takes every shard's Raft index beyond what the restored ledger reaches in a test.
+        for (int i = 0; i < 200; i++) {
+            callHub("PUT", "/v1/settings", Map.of());
+        }
+        importAccount(400);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(readStore(2, "/v1/accounts/77").get("slice").asLong()).isPositive();
+    }
+
+    private void importAccount(int points) {
+        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", points))));
+    }
+
+    private void assertOnlyRestoredAllowances() {
+        assertThat(STORES)
+                .extracting(store ->
+                        readStore(store, "/v1/accounts/77").get("slice").asLong())
+                .containsOnly(0L);
+        assertThat(readStore(2, "/v1/accounts/" + ACCOUNT).get("slice").asLong())
+                .isPositive();
+    }
+
+    private static boolean isLastStoreNode(NodeId node) {
+        return node.role() == NodeId.Role.STORE && node.replica() == NodeId.REPLICA_COUNT;
+    }
+
+    private void resyncStores() {
+        for (String step : List.of("fence", "rebuild?resync=merge", "rebuild?resync=restart")) {
+            STORES.forEach(store -> callStoreStep(store, step));
+            simulator.runFor(SETTLE_TIME_MS);
+        }
     }
 
     private void restoreHubs() throws IOException {

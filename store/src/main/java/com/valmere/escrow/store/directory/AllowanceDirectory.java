@@ -34,6 +34,8 @@ public final class AllowanceDirectory {
                     ? new Subscription.Sources(gateway.get(), peers)
                     : new Subscription.Sources(leader, List.of());
         });
+        // A follower that has not applied a resync yet would give the leader the lost ledger's pages again.
+        directory.setFallbackBarrier(replica::awaitReadBarrier);
         replica.addLeadershipListener(subscription::requestFromPrimary);
     }
 
