@@ -9,12 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** P1: each hub holds exactly the accepted operations, once each, with their fields and in position order. */
 record ArchiveChecks(History history, Report report) {
+    private static final Set<String> GAP_KINDS = Set.of("history_gap", "unmerged_operations");
+
     void checkAll() {
         history.listEvents(Kind.FINAL_HUB_STATE).forEach(this::checkArchive);
+        history.listEvents(Kind.FINAL_HUB_STATE).forEach(this::checkHistoryGaps);
         history.listEvents(Kind.HUB_OPERATION_READ).stream()
                 .filter(read -> !read.needsRetry())
                 .forEach(this::checkRead);
@@ -45,6 +49,14 @@ record ArchiveChecks(History history, Report report) {
                             && (previousPosition == null || previousPosition < position),
                     () -> state.subject() + " has an unaccepted or misordered row " + row);
         }
+    }
+
+    /** No run rebuilds a store or restores all three of its disks, so a listed gap is a loss or a false report. */
+    private void checkHistoryGaps(Event state) {
+        List<JsonNode> gaps = Json.getList(state.response(), "discrepancies").stream()
+                .filter(discrepancy -> GAP_KINDS.contains(Json.getText(discrepancy, "kind")))
+                .toList();
+        report.checkFact(Rule.NO_HISTORY_GAP_IS_LISTED, gaps.isEmpty(), () -> state.subject() + " lists " + gaps);
     }
 
     private void checkRead(Event read) {

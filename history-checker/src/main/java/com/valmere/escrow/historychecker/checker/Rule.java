@@ -4,6 +4,7 @@ package com.valmere.escrow.historychecker.checker;
 public enum Rule {
     LEDGER_HAS_OPERATION_ONCE("P1"),
     LEDGER_HAS_ONLY_ACCEPTED_OPERATIONS("P1"),
+    NO_HISTORY_GAP_IS_LISTED("P1"),
     POSITIONS_FOLLOW_REAL_TIME("P1"),
     STORE_READ_IS_CURRENT("P1"),
     NO_ANSWER_WITHOUT_QUORUM("P1"),

@@ -88,6 +88,14 @@ class PlantedBugTest {
                         Rule.LEDGER_HAS_ONLY_ACCEPTED_OPERATIONS,
                         editor -> addToField(editor.getHubList("operations").get(0), "sequence", 1_000_000)),
                 new Bug(
+                        "a hub lists unmerged operations of an intact store",
+                        Rule.NO_HISTORY_GAP_IS_LISTED,
+                        editor -> editor.getHubList("discrepancies").addObject().put("kind", "unmerged_operations")),
+                new Bug(
+                        "a hub lists a gap in an intact store's history",
+                        Rule.NO_HISTORY_GAP_IS_LISTED,
+                        editor -> editor.getHubList("discrepancies").addObject().put("kind", "history_gap")),
+                new Bug(
                         "a store reuses a position",
                         Rule.POSITIONS_FOLLOW_REAL_TIME,
                         editor -> editor.addUnderNewIdentity(editor.findAccepted("sales"), 1)),
