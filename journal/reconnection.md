@@ -71,12 +71,12 @@ seconds 1 to 3 into the first. Class loading was another suspect, and is about 2
 - **Lost grants.** With one seed, the backlog had between 7,000 and 387,000 refused baskets. Sessions lapsed during the
   import of demand, and the fence cancelled its grants; those stores then ran out, and over 1% of their sales waited for a
   borrow. Comparing epochs missed some lapses, because the API shows only a store's highest. The benchmark now repeats the
-  import until it grants nothing. That cut the recovering stores' refusals at the heal from 1% to 0.2% of sales.
+  import until it grants nothing. At the heal, 0.2% of the recovering stores' sales were then refused, against 1% on the full chain.
 - **A rate limit on the whole VM.** The first run with 301 stores had a p99 of 114 ms and a median of 55 ms for six seconds, on
   VMs with idle cores. The limit also applied to the traffic within a store, which queued behind the history. Its
   balances took 22.8 s and its history 31.3 s. (Some generators started 1 s early, and their files were relabelled to merge them.)
   With the limit on the way to the hubs alone, and 40 s more of warm-up for the slowest VMs to finish their summaries, the p99 was 43 ms.
-- **A wall-clock profiler** on 15 of 57 nodes doubled the tail that it was to explain.
+- **A wall-clock profiler** on 15 of 57 nodes inflated the tail that it was to explain.
 
 ## A regression, found in the logs
 
@@ -86,6 +86,6 @@ first report. The 301-store figures in docs/performance.md are from before this 
 
 ## What is left
 
-The first seconds still have a p99 of 300 ms, and one store in seven changes its leader in them. A leader makes three TLS
+The first seconds still have a p99 of 300 ms, and 23 of 301 stores held an election in them. A leader makes three TLS
 handshakes of 25 ms each, and runs code that it has never run: the benchmark restarts nodes during the cut, which a real
 cut does not. The profile is flat. A shard merges 15 to 30 stores a second, and a recovering store's borrows time out until its turn.
