@@ -125,7 +125,7 @@ public final class StoreNode implements Node {
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
         new CatalogEndpoint(stateMachine).registerRoutes(routes);
-        new UnmergedOperationsEndpoint(context.id().group(), stateMachine).registerRoutes(routes);
+        new UnmergedOperationsEndpoint(context.id().group(), replica, stateMachine).registerRoutes(routes);
         routes.add(
                 "GET",
                 "/v1/slice-digests",

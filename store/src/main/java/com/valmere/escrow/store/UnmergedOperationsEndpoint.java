@@ -3,6 +3,7 @@ package com.valmere.escrow.store;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.protocol.wire.Divergence;
+import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -13,10 +14,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** Lists the accepted operations in the {@link Divergence} of an old copy, so that an operator can book them again. */
-record UnmergedOperationsEndpoint(int store, StoreStateMachine stateMachine) {
+record UnmergedOperationsEndpoint(int store, Replica<?> replica, StoreStateMachine stateMachine) {
     private static final int POSITIONS_PER_PAGE = 100;
 
     void registerRoutes(Routes routes) {
@@ -24,7 +24,8 @@ record UnmergedOperationsEndpoint(int store, StoreStateMachine stateMachine) {
                 "GET",
                 "/v1/unmerged-operations",
                 Routes.Access.TILL,
-                request -> CompletableFuture.completedFuture(listOperations(request)));
+                // A lagging follower would answer with an empty list, after which the operator discards the log.
+                request -> replica.awaitReadBarrier().thenApply(_ -> listOperations(request)));
     }
 
     private HttpResponse listOperations(HttpRequest request) {

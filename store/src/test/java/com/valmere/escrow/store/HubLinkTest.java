@@ -60,6 +60,20 @@ class HubLinkTest {
     }
 
     @Test
+    void aFollowerThatMayLagListsNoUnmergedOperations() {
+        NodeId follower = store.getFollowers().getFirst();
+        assertThat(store.await(store.sendGet(follower, "/v1/unmerged-operations"))
+                        .status())
+                .isEqualTo(200);
+
+        store.simulator.getNetwork().isolate(follower::equals);
+
+        assertThat(store.await(store.sendGet(follower, "/v1/unmerged-operations"))
+                        .status())
+                .isEqualTo(503);
+    }
+
+    @Test
     void anElectionIsNotAModeChange() {
         for (int round = 0; round < 5; round++) {
             NodeId leader = store.getLeader();
