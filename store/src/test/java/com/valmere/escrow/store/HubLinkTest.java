@@ -74,6 +74,21 @@ class HubLinkTest {
     }
 
     @Test
+    void aForwardedSaleThatIsLostWithoutAnElectionIsRepeated() {
+        NodeId follower = store.getFollowers().getFirst();
+        var cut = store.simulator.getNetwork().isolate(follower::equals);
+        CompletableFuture<HttpResponse> sale =
+                store.sendPost(follower, "/v1/sales", store.createBody(createBasket("milk", 1)));
+        store.simulator.runFor(10);
+        cut.heal();
+
+        store.simulator.runFor(2_000);
+
+        assertThat(sale).isCompletedWithValueMatching(response -> response.status() == 201);
+        assertThat(store.getMergedTotals(milk).spent).isOne();
+    }
+
+    @Test
     void anElectionIsNotAModeChange() {
         for (int round = 0; round < 5; round++) {
             NodeId leader = store.getLeader();

@@ -40,6 +40,9 @@ final class Dispatcher {
 
     private static final long RETRY_DELAY_MS = 20;
 
+    /** Longer than a borrow. It leaves time to repeat a call that was lost without a change of leader. */
+    private static final long FIRST_FORWARD_TIMEOUT_MS = 1_500;
+
     /** Longer than anything for which a leader waits. */
     private static final long FORWARD_TIMEOUT_MS = 7_000;
 
@@ -120,7 +123,7 @@ final class Dispatcher {
         CompletableFuture<HttpResponse> attempt;
         if (leader == null) {
             remoteCalls.add(open);
-            attempt = forwardCall(open.call);
+            attempt = forwardCall(open.call, attemptNumber == 1 ? FIRST_FORWARD_TIMEOUT_MS : FORWARD_TIMEOUT_MS);
         } else {
             remoteCalls.remove(open);
             attempt = serveCall(leader, open.call);
@@ -187,7 +190,7 @@ final class Dispatcher {
         }
     }
 
-    private CompletableFuture<HttpResponse> forwardCall(Call call) {
+    private CompletableFuture<HttpResponse> forwardCall(Call call, long timeoutMs) {
         NodeId remoteLeader = findRemoteLeader();
         if (remoteLeader == null) {
             return CompletableFuture.failedFuture(
@@ -204,7 +207,7 @@ final class Dispatcher {
         return rpc.call(
                         remoteLeader,
                         PeerRequest.newBuilder().setCall(forwarded).build(),
-                        FORWARD_TIMEOUT_MS)
+                        timeoutMs)
                 .thenApply(response -> new HttpResponse(
                         response.getStatus(),
                         response.getContentType(),
