@@ -60,3 +60,11 @@ The catalog's size matters to `long-cut`. Shares of lines falsely refused, one r
 | The same, after slow sellers got a margin and imported items a larger first share | 0.0053% | 0.020% |
 
 The second row met the 0.1% goal and still lost to the even split by five times.
+
+## Two findings of the long mode
+
+- **Seed 1799388561000047, a bug.** A follower forwarded a sale into a one-way cut that ended without an election, and waited
+  7 s for the answer. The first forward now times out after 1.5 s, and is repeated.
+- **Seed 1799389370000124, a fault that outlived its end.** An audit said that a hub did not answer, 14 s after the last fault.
+  A link that had been throttled was still sending its queue at the low rate, and dropped new messages. The audit was right, so
+  the final checks now wait for that queue. Recovery still has its 60 s from the end of the faults.

@@ -122,7 +122,10 @@ public final class SeededRun {
         trace("all faults end");
         faults.endAllFaults();
         supplier.setFaulty(false);
+        long drainTimeMs = simulator.getNetwork().getDrainTimeMs();
         new RecoveryPhase(simulator, cluster, client, convergence, model).awaitRecovery();
+        // A throttled link stays blocked until its queue has drained, and an audit needs every link between the hubs.
+        simulator.runUntil(() -> simulator.getTimeMs() >= drainTimeMs);
         convergence.checkChain();
         operator.checkArchiveReads();
         model.checkCompleteHistory();

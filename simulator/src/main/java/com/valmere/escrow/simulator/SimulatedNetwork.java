@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
     private final List<BiPredicate<NodeId, NodeId>> cuts = new ArrayList<>();
     private final List<MessageFilter> filters = new ArrayList<>();
     private BiFunction<NodeId, NodeId, LinkConditions> conditions = (_, _) -> LinkConditions.LOCAL;
+    private long lastArrivalTimeUs;
 
     SimulatedNetwork(Simulator simulator, RandomGenerator random) {
         this.simulator = simulator;
@@ -67,6 +68,11 @@ public final class SimulatedNetwork {
         cuts.clear();
     }
 
+    /** Returns when the messages that are now queued will have arrived. They keep the rate at which they were queued. */
+    public long getDrainTimeMs() {
+        return lastArrivalTimeUs / 1_000;
+    }
+
     void transmit(Connection connection, Channel channel, ByteString payload) {
         for (int i = 0; i < filters.size(); i++) {
             if (!filters.get(i).isCarried(connection.sender, connection.recipient, channel, payload)) {
@@ -83,6 +89,7 @@ public final class SimulatedNetwork {
         long latencyUs = link.latencyUs() + random.nextLong(link.jitterUs() + 1);
         long arrivalTimeUs =
                 connection.enqueue(nowUs, channel.isBulk(), payload.size(), link.bytesPerSecond(), latencyUs);
+        lastArrivalTimeUs = Math.max(lastArrivalTimeUs, arrivalTimeUs);
         Runnable delivery = () -> deliver(connection, channel, payload);
         long holdUs = drawBoolean(link.reorderProbability()) ? drawReorderDelayUs(link) : 0;
         simulator.scheduleAt(arrivalTimeUs + holdUs, delivery);
