@@ -103,3 +103,15 @@ escrow bench failover --items 20000 --rounds 2 --warmup-s 4 --fault-s 1.5
 
 The p99.9 at 33/s, which is the second or third slowest sale, is worse than the baseline's in every round, and so is the longest wait after a
 kill in two. The `peak` runs measure nodes that are still compiling.
+
+## On a contended host
+
+`v0.1.0` against `214687c`, in three alternating rounds with `errors=0`. docs/performance.md has the command and the candidate's
+figures. The VM's cores waited for the host for 0, 356 and 72 s in the baseline's runs, and for 134, 509 and 33 s in the candidate's.
+Whether contention explains all of the third run's 45,977 sales/s was not determined.
+
+| `v0.1.0` | Seed 817158154 | 100757430 | 667185660 |
+|---|---|---|---|
+| p50 and p99 at 33/s, ms | 1.7, 5.3 | 4.8, 24.7 | 1.4, 5.5 |
+| Saturated, sales/s | 14,782 | 7,197 | 15,487 |
+| The candidate's, over that | 4.3 | 4.1 | 3.0 |
