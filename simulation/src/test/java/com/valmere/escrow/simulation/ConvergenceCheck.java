@@ -49,7 +49,7 @@ record ConvergenceCheck(
     }
 
     /** Throws {@link AssertionError} for the first difference. */
-    void checkChain() {
+    void checkChain(long drainTimeMs) {
         Map<Key, Long> balances = computeBalances();
         for (int store = 1; store <= plan.storeCount(); store++) {
             checkStore(store);
@@ -57,6 +57,8 @@ record ConvergenceCheck(
         for (int hub = 1; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             checkHub(List.of(NodeId.ofHub(hub, 1)), balances);
         }
+        // A throttled link stays blocked until its queue has drained, and an audit needs every link between the hubs.
+        simulator.runUntil(() -> simulator.getTimeMs() >= drainTimeMs);
         checkAudit();
         balances.forEach((key, balance) -> {
             if (key.kind() == Key.Kind.GIFT_CARD) {

@@ -124,9 +124,7 @@ public final class SeededRun {
         supplier.setFaulty(false);
         long drainTimeMs = simulator.getNetwork().getDrainTimeMs();
         new RecoveryPhase(simulator, cluster, client, convergence, model).awaitRecovery();
-        // A throttled link stays blocked until its queue has drained, and an audit needs every link between the hubs.
-        simulator.runUntil(() -> simulator.getTimeMs() >= drainTimeMs);
-        convergence.checkChain();
+        convergence.checkChain(drainTimeMs);
         operator.checkArchiveReads();
         model.checkCompleteHistory();
         supplier.checkActions(convergence.awaitFinishedActions());
