@@ -84,6 +84,15 @@ In both runs a third of the recoveries lapsed after 2.5 s. Once the summary no l
 rest too. That report queued behind 300 backlogs, and the new epoch's first report behind it. A short rest now goes with the
 first report. The 301-store figures in docs/performance.md are from before this fix.
 
+All changes together, `3f95219` against `214687c`, in three alternating runs on one 32-core VM, of
+`bench storm --stores 22 --cut-stores 19 --shards 8 --warmup-s 45 --duration-s 30` on a RAM disk. Medians and ranges:
+
+| | Before | After |
+|---|---|---|
+| Balances, s | 8.3 (6.8 to 12.8) | 5.1 (5.0 to 5.8) |
+| History, s | 14.2 (13.8 to 15.9) | 13.3 (12.4 to 15.1) |
+| p99 at the recovering stores, ms | 45 (34 to 52) | 38 (36 to 38) |
+
 ## What is left
 
 The first seconds still have a p99 of 300 ms, and 23 of 301 stores held an election in them. A leader makes three TLS
