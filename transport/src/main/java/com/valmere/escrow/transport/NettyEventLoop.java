@@ -36,6 +36,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final BiConsumer<String, Throwable> haltHandler;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+    private final ArrayDeque<ScheduledTask> deferredTimers = new ArrayDeque<>();
     private final Runnable drainTask = this::drainTasks;
     private boolean isDrainScheduled;
     private @Nullable EventLoopGroup ioGroup;
@@ -194,9 +195,28 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
+    /** The message that would cancel a late timeout may be waiting in a socket, so the sockets are read first. */
+    private void deferTimer(ScheduledTask timer) {
+        if (deferredTimers.isEmpty()) {
+            runAfterInput(this::runDeferredTimers);
+        }
+        deferredTimers.add(timer);
+    }
+
+    /** Runs at least one timer, so that none starves, and reads the sockets again if they block the loop. */
+    private void runDeferredTimers() {
+        long startNs = System.nanoTime();
+        do {
+            deferredTimers.remove().runTask();
+        } while (!deferredTimers.isEmpty() && System.nanoTime() - startNs <= TIMER_LATENESS_NS);
+        if (!deferredTimers.isEmpty()) {
+            runAfterInput(this::runDeferredTimers);
+        }
+    }
+
     /** Netty collects its due scheduled tasks only after it has polled the sockets. */
-    private Future<?> runAfterInput(Runnable task) {
-        return nettyLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+    private void runAfterInput(Runnable task) {
+        nettyLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
     }
 
     private void runOrHalt(Runnable task) {
@@ -210,11 +230,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    /** A timer. A repeating one skips the runs that it missed. */
+    /** A timer. Timers run in the order of their deadlines, and a repeating one skips the runs that it missed. */
     private final class ScheduledTask implements Timer, Runnable {
         private final Runnable task;
         private final long intervalMs;
         private long deadlineNs;
+        private boolean isCancelled;
         private @Nullable Future<?> future;
 
         ScheduledTask(Runnable task, long intervalMs) {
@@ -230,16 +251,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
         @Override
         public void run() {
-            if (System.nanoTime() - deadlineNs > TIMER_LATENESS_NS) {
-                // The message that would cancel this timeout may be waiting in a socket.
-                future = runAfterInput(this::runTask);
+            future = null;
+            if (!deferredTimers.isEmpty() || System.nanoTime() - deadlineNs > TIMER_LATENESS_NS) {
+                deferTimer(this);
             } else {
                 runTask();
             }
         }
 
         private void runTask() {
-            future = null;
+            if (isCancelled) {
+                return;
+            }
             if (intervalMs > 0) {
                 start(intervalMs);
             }
@@ -248,6 +271,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
         @Override
         public void cancel() {
+            isCancelled = true;
             if (future != null) {
                 future.cancel(false);
             }

@@ -13,12 +13,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyEventLoopTest {
+    private static final long BLOCK_MS = 100;
+
     @AutoClose
     private final TestLoop testLoop = new TestLoop();
 
@@ -36,20 +39,47 @@ class NettyEventLoopTest {
         waitForEvents("first", "second", "third");
     }
 
-    @Test
-    void readsPendingInputBeforeATimerThatExpiredWhileItWasBlocked() throws Exception {
+    @ParameterizedTest
+    @ValueSource(longs = {0, BLOCK_MS})
+    void readsPendingInputBeforeATimerThatExpiredWhileItWasBlocked(long earlierBlockMs) throws Exception {
         try (Socket socket = connectToRecorder()) {
             testLoop.run(() -> {
                 // Both timers are due in the same iteration, and the first one blocks.
                 loop.schedule(0, () -> {
                     writeByte(socket);
-                    LockSupport.parkNanos(100_000_000);
+                    blockThread(BLOCK_MS);
                 });
                 loop.schedule(0, () -> events.add("timer"));
+                blockThread(earlierBlockMs);
             });
 
             waitForEvents("accepted", "input", "timer");
         }
+    }
+
+    @Test
+    void runsALateTimerBeforeAPunctualOne() throws InterruptedException {
+        Runnable second = () -> events.add("second");
+        testLoop.run(() -> {
+            loop.schedule(0, () -> events.add("first"));
+            blockThread(BLOCK_MS);
+            loop.schedule(0, second);
+        });
+
+        waitForEvents("first", "second");
+    }
+
+    @Test
+    void skipsALateTimerThatAnEarlierOneCancels() throws InterruptedException {
+        EventLoop.Timer[] timer = new EventLoop.Timer[1];
+        testLoop.run(() -> {
+            loop.schedule(0, () -> timer[0].cancel());
+            timer[0] = loop.schedule(0, () -> events.add("cancelled"));
+            loop.schedule(0, () -> events.add("end"));
+            blockThread(BLOCK_MS);
+        });
+
+        waitForEvents("end");
     }
 
     @Test
@@ -152,6 +182,14 @@ class NettyEventLoopTest {
         Socket socket = new Socket(address.resolve().getAddress(), address.port());
         waitForEvents("accepted");
         return socket;
+    }
+
+    private static void blockThread(long durationMs) {
+        try {
+            Thread.sleep(durationMs);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static void writeByte(Socket socket) {
