@@ -17,12 +17,10 @@ final class DirectiveWindow {
     private long epoch = -1;
     private long appliedDirective;
     private long sentDirective;
-
-    /** Unlike {@link #sentDirective}, this survives a {@link #rewind}. */
-    private long highestSentDirective;
-
-    private long lastProgressAtMs;
     private long resendTimerStartMs;
+
+    /** The time for which earlier transmissions of the unapplied directives went unanswered. */
+    private long earlierStallMs;
 
     /** @param sizeChangeListener gets each change of {@link #getUnappliedSizeBytes} */
     DirectiveWindow(IntConsumer sizeChangeListener) {
@@ -34,8 +32,8 @@ final class DirectiveWindow {
         if (session.getEpoch() != epoch) {
             epoch = session.getEpoch();
             appliedDirective = session.getAppliedDirective();
-            highestSentDirective = appliedDirective;
-            rewind();
+            rewind(nowMs);
+            restartTimers(nowMs);
         } else if (session.getAppliedDirective() > appliedDirective) {
             appliedDirective = session.getAppliedDirective();
             sentDirective = Math.max(sentDirective, appliedDirective);
@@ -47,27 +45,24 @@ final class DirectiveWindow {
     }
 
     void recordSend(long lastDirective, int sizeBytes, long nowMs) {
-        if (highestSentDirective <= appliedDirective) {
-            lastProgressAtMs = nowMs;
-        }
         if (unappliedBatches.isEmpty()) {
             resendTimerStartMs = nowMs;
         }
         unappliedBatches.add(new Batch(lastDirective, sizeBytes));
         addUnappliedBytes(sizeBytes);
         sentDirective = lastDirective;
-        highestSentDirective = Math.max(highestSentDirective, lastDirective);
     }
 
     /** Treats every unapplied directive as lost, so that it is sent again. */
-    void rewind() {
+    void rewind(long nowMs) {
+        earlierStallMs = getStallMs(nowMs);
         sentDirective = appliedDirective;
         unappliedBatches.clear();
         addUnappliedBytes(-unappliedSizeBytes);
     }
 
     void restartTimers(long nowMs) {
-        lastProgressAtMs = nowMs;
+        earlierStallMs = 0;
         resendTimerStartMs = nowMs;
     }
 
@@ -84,9 +79,12 @@ final class DirectiveWindow {
         return unappliedBatches.isEmpty() ? 0 : nowMs - resendTimerStartMs;
     }
 
-    /** Returns how long the store has applied none of the directives sent to it, resends included. */
+    /**
+     * Returns how long directives have been in flight without the store applying one, resends included. The time that
+     * a resend waits in the shard's queue is not the store's fault, and does not count.
+     */
     long getStallMs(long nowMs) {
-        return highestSentDirective > appliedDirective ? nowMs - lastProgressAtMs : 0;
+        return earlierStallMs + getAcknowledgementWaitMs(nowMs);
     }
 
     private void addUnappliedBytes(int sizeBytes) {

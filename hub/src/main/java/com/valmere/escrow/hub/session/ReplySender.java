@@ -96,7 +96,7 @@ final class ReplySender {
                 : context.timeouts().sessionTimeoutMs() / 2;
         if (link.window.getAcknowledgementWaitMs(nowMs) >= timeoutMs) {
             metrics.resendCounter.accept(1);
-            link.window.rewind();
+            link.window.rewind(nowMs);
             pushUpdate(link);
         }
     }

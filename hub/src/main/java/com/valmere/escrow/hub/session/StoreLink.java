@@ -52,7 +52,7 @@ final class StoreLink {
         Report report = received.report();
         if (!received.route().equals(route)) {
             route = received.route();
-            window.rewind();
+            window.rewind(nowMs);
         }
         routeEpoch = report.getEpoch();
         lastReportAtMs = nowMs;
