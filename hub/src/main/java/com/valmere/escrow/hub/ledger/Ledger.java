@@ -76,7 +76,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
-        return shard.reportMerger.changesState(report) || shard.rebuilds.hasNewDivergence(report);
+        return shard.reportMerger.changesState(report) || shard.divergences.hasNewDivergence(report);
     }
 
     /** Returns the session's state, with the directives after {@code afterDirective} until they reach a size. */
@@ -130,7 +130,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns a live view of the oldest pending actions of each receiver, by id. */
     public Long2ObjectSortedMap<ExternalAction> getPendingActions() {
-        return shard.records.actions.getPendingActions();
+        return shard.records.actions.getOpenActions().getPendingActions();
     }
 
     /** Returns the Raft index of the last command. */

@@ -4,16 +4,13 @@ import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
-import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restarts the session of a store that lost all its disks, and remembers the gap that this leaves in its history, and
- * the operations that an old copy of a store could not merge.
+ * Restarts the session of a store that lost all its disks, and remembers the gap that this leaves in its history.
  *
  * <p>The session jumps to a position and an epoch that the lost store never reached, and holds nothing. So no old
  * report or directive applies to the new store, and no slice is granted twice. A retired store gets no new nodes: its
@@ -21,31 +18,35 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rebuilds {
     private final Sessions sessions;
+    private final Divergences divergences;
     private final ReportMerger reportMerger;
     private final LedgerClock clock;
     private final Int2IntOpenHashMap lastIndexByStore = new Int2IntOpenHashMap();
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
-    Rebuilds(Sessions sessions, ReportMerger reportMerger, LedgerClock clock) {
+    Rebuilds(Sessions sessions, Divergences divergences, ReportMerger reportMerger, LedgerClock clock) {
         this.sessions = sessions;
+        this.divergences = divergences;
         this.reportMerger = reportMerger;
         this.clock = clock;
     }
 
+    /** The image includes the divergences, which a rebuild resolves. */
     RebuildsImage getImage() {
-        return image;
+        return image.toBuilder().addAllDivergences(divergences.getRecords()).build();
     }
 
     /** Returns the image without its large parts. */
     RebuildsImage createSummary() {
-        RebuildsImage.Builder summary = image.toBuilder().clearBookedSums();
+        RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums();
         summary.getRebuildsBuilderList()
                 .forEach(rebuild -> rebuild.getSeedBuilder().clearTills());
         return summary.build();
     }
 
     void restore(RebuildsImage restoredImage) {
-        image = restoredImage;
+        image = restoredImage.toBuilder().clearDivergences().build();
+        divergences.restore(restoredImage.getDivergencesList());
         for (int index = 0; index < image.getRebuildsCount(); index++) {
             lastIndexByStore.put(image.getRebuilds(index).getStore(), index);
         }
@@ -94,48 +95,6 @@ final class Rebuilds {
                     .build();
         }
         return Results.ofOk();
-    }
-
-    /** Returns whether {@code report} has a valid divergence that reaches further than the recorded one. */
-    boolean hasNewDivergence(Report report) {
-        if (!report.hasDivergence()) {
-            return false;
-        }
-        Divergence range = report.getDivergence();
-        Session session = sessions.find(report.getStore());
-        int index = findDivergence(report);
-        return session != null
-                && range.getAfterPosition() >= 0
-                && range.getAfterPosition() <= session.getCursor()
-                && range.getLastPosition()
-                        > (index < 0
-                                ? range.getAfterPosition()
-                                : image.getDivergences(index).getRange().getLastPosition());
-    }
-
-    void recordDivergence(Report report) {
-        if (!hasNewDivergence(report)) {
-            return;
-        }
-        int index = findDivergence(report);
-        RebuildsImage.Builder builder = image.toBuilder();
-        (index < 0 ? builder.addDivergencesBuilder() : builder.getDivergencesBuilder(index))
-                .setStore(report.getStore())
-                .setRange(report.getDivergence())
-                .setRecordedAtMs(clock.getWallTimeMs());
-        image = builder.build();
-    }
-
-    /** Returns the index of the record that the divergence of {@code report} would replace, or -1. */
-    private int findDivergence(Report report) {
-        long generation = Generations.getGeneration(report.getDivergence().getAfterPosition());
-        return IntStream.range(0, image.getDivergencesCount())
-                .filter(index -> image.getDivergences(index).getStore() == report.getStore()
-                        && Generations.getGeneration(
-                                        image.getDivergences(index).getRange().getAfterPosition())
-                                == generation)
-                .findAny()
-                .orElse(-1);
     }
 
     /** Returns the seed that waits for the session's store, if any. */

@@ -20,6 +20,7 @@ final class Shard {
     final Catalog catalog;
     final Accounts accounts;
     final ReportMerger reportMerger;
+    final Divergences divergences;
     final Rebuilds rebuilds;
 
     private final DemandTokens demandTokens = new DemandTokens();
@@ -57,7 +58,8 @@ final class Shard {
                 new StoreQuotas(table, settings),
                 clock,
                 workCounts);
-        rebuilds = new Rebuilds(sessions, reportMerger, clock);
+        divergences = new Divergences(sessions, clock);
+        rebuilds = new Rebuilds(sessions, divergences, reportMerger, clock);
     }
 
     CommandResult apply(long index, LedgerCommand command) {
@@ -75,7 +77,7 @@ final class Shard {
     private CommandResult.Builder dispatchCommand(LedgerCommand command) {
         return switch (command.getKindCase()) {
             case MERGE_REPORT -> {
-                rebuilds.recordDivergence(command.getMergeReport());
+                divergences.recordDivergence(command.getMergeReport());
                 yield reportMerger.merge(command.getMergeReport());
             }
             case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());

@@ -1,0 +1,66 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.wire.StoreDivergence;
+import com.valmere.escrow.protocol.wire.Divergence;
+import com.valmere.escrow.protocol.wire.Report;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Remembers the operations that an old copy of a store could not merge: one range for each store and generation. */
+final class Divergences {
+    private record Origin(int store, long generation) {
+        static Origin of(int store, Divergence range) {
+            return new Origin(store, Generations.getGeneration(range.getAfterPosition()));
+        }
+    }
+
+    private final Sessions sessions;
+    private final LedgerClock clock;
+    private final Map<Origin, StoreDivergence> records = new LinkedHashMap<>();
+
+    Divergences(Sessions sessions, LedgerClock clock) {
+        this.sessions = sessions;
+        this.clock = clock;
+    }
+
+    Collection<StoreDivergence> getRecords() {
+        return records.values();
+    }
+
+    void restore(List<StoreDivergence> restoredRecords) {
+        restoredRecords.forEach(this::putRecord);
+    }
+
+    /** Returns whether {@code report} has a valid divergence that reaches further than the recorded one. */
+    boolean hasNewDivergence(Report report) {
+        if (!report.hasDivergence()) {
+            return false;
+        }
+        Divergence range = report.getDivergence();
+        Session session = sessions.find(report.getStore());
+        if (session == null || range.getAfterPosition() < 0 || range.getAfterPosition() > session.getCursor()) {
+            return false;
+        }
+        StoreDivergence recorded = records.get(Origin.of(report.getStore(), range));
+        return range.getLastPosition()
+                > (recorded == null
+                        ? range.getAfterPosition()
+                        : recorded.getRange().getLastPosition());
+    }
+
+    void recordDivergence(Report report) {
+        if (hasNewDivergence(report)) {
+            putRecord(StoreDivergence.newBuilder()
+                    .setStore(report.getStore())
+                    .setRange(report.getDivergence())
+                    .setRecordedAtMs(clock.getWallTimeMs())
+                    .build());
+        }
+    }
+
+    private void putRecord(StoreDivergence record) {
+        records.put(Origin.of(record.getStore(), record.getRange()), record);
+    }
+}

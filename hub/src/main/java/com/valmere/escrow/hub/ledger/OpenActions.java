@@ -1,0 +1,162 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.records.RecordList;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The external actions that are in memory, where their state changes. An action is open from when its
+ * {@link ActionBacklog} has room, until it is done and no open action of its page is pending; the page is then written
+ * again.
+ */
+final class OpenActions {
+    private final RecordList<ExternalAction> actions;
+    private final RecordIds ids;
+    private final Long2ObjectSortedMap<ExternalAction> openActions = new Long2ObjectAVLTreeMap<>();
+    private final Long2ObjectSortedMap<ExternalAction> pendingActions = new Long2ObjectAVLTreeMap<>();
+    private final ActionBacklog chargeBacklog = new ActionBacklog();
+    private final ActionBacklog noticeBacklog = new ActionBacklog();
+    private int inDoubtCount;
+    private int unresolvedFailureCount;
+
+    OpenActions(RecordList<ExternalAction> actions, RecordIds ids) {
+        this.actions = actions;
+        this.ids = ids;
+    }
+
+    /** Returns a live view of the open pending actions, by id. */
+    Long2ObjectSortedMap<ExternalAction> getPendingActions() {
+        return pendingActions;
+    }
+
+    int getPendingCount() {
+        return Math.clamp(
+                pendingActions.size() + chargeBacklog.unloadedCount + noticeBacklog.unloadedCount,
+                0,
+                Integer.MAX_VALUE);
+    }
+
+    int getInDoubtCount() {
+        return inDoubtCount;
+    }
+
+    int getUnresolvedFailureCount() {
+        return unresolvedFailureCount;
+    }
+
+    @Nullable
+    ExternalAction findAction(long id) {
+        return openActions.get(id);
+    }
+
+    ExternalAction getCurrentVersion(ExternalAction stored) {
+        return openActions.getOrDefault(stored.getId(), stored);
+    }
+
+    Stream<ExternalAction> streamActionsAfter(long afterId) {
+        return openActions.tailMap(afterId).values().stream().filter(action -> action.getId() > afterId);
+    }
+
+    /** Opens a new action, or leaves it at {@code index} of the record file until its backlog has room. */
+    void addAction(ExternalAction action, long index) {
+        ActionBacklog backlog = getBacklog(action);
+        if (backlog.isFull() || backlog.unloadedCount > 0) {
+            backlog.addUnloaded(index);
+        } else {
+            putOpenAction(action);
+        }
+    }
+
+    void replaceAction(ExternalAction action, ExternalAction updated) {
+        countAction(action, -1);
+        putOpenAction(updated);
+        loadActions(getBacklog(action));
+        closeDoneActions((ids.getIndexAfter(action.getId()) - 1) / RecordList.PAGE_SIZE);
+    }
+
+    long getFirstUnloadedIndex() {
+        return Stream.of(chargeBacklog, noticeBacklog)
+                .filter(backlog -> backlog.unloadedCount > 0)
+                .mapToLong(backlog -> backlog.firstUnloadedIndex)
+                .min()
+                .orElse(actions.getSize());
+    }
+
+    private ActionBacklog getBacklog(ExternalAction action) {
+        return action.hasSupplierCharge() ? chargeBacklog : noticeBacklog;
+    }
+
+    private void loadActions(ActionBacklog backlog) {
+        while (backlog.shouldLoad()) {
+            List<ExternalAction> next = actions.readRange(backlog.firstUnloadedIndex, RecordList.PAGE_SIZE);
+            backlog.firstUnloadedIndex += next.size();
+            for (ExternalAction action : next) {
+                if (getBacklog(action) == backlog) {
+                    backlog.unloadedCount--;
+                    putOpenAction(action);
+                }
+            }
+        }
+    }
+
+    private void putOpenAction(ExternalAction action) {
+        openActions.put(action.getId(), action);
+        if (getState(action) == State.STATE_PENDING) {
+            pendingActions.put(action.getId(), action);
+        } else {
+            pendingActions.remove(action.getId());
+        }
+        countAction(action, 1);
+    }
+
+    private void countAction(ExternalAction action, int change) {
+        if (getState(action) == State.STATE_PENDING) {
+            getBacklog(action).loadedCount += change;
+        } else if (getState(action) == State.STATE_IN_DOUBT) {
+            inDoubtCount += change;
+        } else if (getState(action) == State.STATE_FAILED
+                && !action.getProgress().getIsResolved()) {
+            unresolvedFailureCount += change;
+        }
+    }
+
+    private void closeDoneActions(long pageIndex) {
+        long firstId = ids.getId(pageIndex * RecordList.PAGE_SIZE);
+        long endId = ids.getId((pageIndex + 1) * RecordList.PAGE_SIZE);
+        if (pendingActions.subMap(firstId, endId).isEmpty()
+                && openActions.subMap(firstId, endId).values().stream().anyMatch(OpenActions::isDone)) {
+            actions.updatePage(
+                    pageIndex,
+                    stored -> isDone(getCurrentVersion(stored))
+                            ? Objects.requireNonNullElse(openActions.remove(stored.getId()), stored)
+                            : stored);
+        }
+    }
+
+    static boolean isDone(ExternalAction action) {
+        return getState(action) == State.STATE_DONE;
+    }
+
+    static State getState(ExternalAction action) {
+        return action.getProgress().getState();
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        image.addAllOpenActions(openActions.values())
+                .setChargeBacklog(chargeBacklog.toImage())
+                .setNoticeBacklog(noticeBacklog.toImage());
+    }
+
+    void restoreFrom(LedgerImage image) {
+        image.getOpenActionsList().forEach(this::putOpenAction);
+        chargeBacklog.restore(image.getChargeBacklog());
+        noticeBacklog.restore(image.getNoticeBacklog());
+    }
+}
