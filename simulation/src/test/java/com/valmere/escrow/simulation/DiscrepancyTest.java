@@ -2,8 +2,10 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,13 +14,11 @@ import org.junit.jupiter.api.Test;
 class DiscrepancyTest extends ChainFixture {
     @Test
     void listsReturnsAtTwoCutOffStoresThatTogetherExceedTheirOriginal() {
-        sellItems(1, 1);
-        Map<String, ?> goods =
-                Map.of("lines", createLines(1), "original", Map.of("store", 1, "till", "t", "sequence", lastSequence));
+        int sequence = sellItems(1, 1).get("sequence").asInt();
         SimulatedNetwork.Cut firstCut = cutStore(2);
         SimulatedNetwork.Cut secondCut = cutStore(3);
-        postOperation(2, "/v1/returns", goods);
-        postOperation(3, "/v1/returns", goods);
+        returnItems(2, 1, sequence);
+        returnItems(3, 1, sequence);
         firstCut.heal();
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(listDiscrepancies()).isEmpty();
@@ -38,9 +38,7 @@ class DiscrepancyTest extends ChainFixture {
 
     @Test
     void listsAnExcessAsSoonAsItIsMergedAndRightAfterARestart() {
-        sellItems(1, 1);
-        Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", lastSequence);
-        postOperation(2, "/v1/returns", Map.of("lines", createLines(2), "original", original));
+        returnItems(2, 2, sellItems(1, 1).get("sequence").asInt());
         while (callHub("GET", "/v1/stores/2", null).get("merged_position").asLong() == 0) {
             simulator.runFor(10);
         }
@@ -56,22 +54,61 @@ class DiscrepancyTest extends ChainFixture {
     }
 
     @Test
+    void aNodeRebuildsItsIndexWhenAFileOfItIsLost() throws IOException {
+        int sequence = sellItems(1, 1).get("sequence").asInt();
+        returnItems(2, 1, sequence);
+        simulator.runFor(SETTLE_TIME_MS);
+        for (NodeId node : NodeId.ofHub(1, 1).getGroupMembers()) {
+            Disk index = simulator.getHost(node).getDisk().openDirectory("archive/reversals");
+            index.delete(index.listFiles().getFirst());
+        }
+
+        returnItems(3, 1, sequence);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listDiscrepancies())
+                .singleElement()
+                .satisfies(excess -> assertThat(excess.get("reversals")).hasSize(2));
+    }
+
+    @Test
+    void afterAPruneListsAnUnknownSaleButNoPrunedOne() {
+        int prunedSequence = sellItems(1, 1).get("sequence").asInt();
+        returnItems(2, 2, prunedSequence);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listDiscrepancies()).hasSize(1);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isEqualTo(2);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        returnItems(3, 1, prunedSequence);
+        returnItems(3, 1, 999);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listDiscrepancies())
+                .map(excess -> excess.at("/original/sequence").asInt())
+                .containsExactly(999);
+    }
+
+    @Test
     void listsParkedPointsAndReturnsOfVoidedOrUnknownSales() {
         postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "account", "404", "earn_points", 12));
         int voidedSequence = sellItems(1, 1).get("sequence").asInt();
         postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", voidedSequence)));
-        for (int sequence : List.of(voidedSequence, 999)) {
-            postOperation(
-                    2,
-                    "/v1/returns",
-                    Map.of("lines", createLines(1), "original", Map.of("store", 1, "till", "t", "sequence", sequence)));
-        }
+        returnItems(2, 1, voidedSequence);
+        returnItems(2, 1, 999);
         simulator.runFor(2 * SETTLE_TIME_MS);
 
         assertThat(listDiscrepancies())
                 .map(entry -> entry.get("kind").asString() + " "
                         + entry.path("is_original_found").asString("") + " " + entry.get("points"))
                 .containsExactlyInAnyOrder("excess_return true 0", "excess_return false 0", "parked_points  12");
+    }
+
+    /** Returns, at {@code store}, items of a sale of store 1. */
+    private void returnItems(int store, long quantity, int originalSequence) {
+        Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", originalSequence);
+        postOperation(store, "/v1/returns", Map.of("lines", createLines(quantity), "original", original));
     }
 
     private SimulatedNetwork.Cut cutStore(int store) {

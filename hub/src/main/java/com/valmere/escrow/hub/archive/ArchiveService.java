@@ -117,15 +117,16 @@ public final class ArchiveService {
                 rebuilder
                         .rebuildStore(request.getRebuildStore(), request.getRebuildTarget())
                         .thenApply(response::setRendered);
-            case ADD_REVERSALS -> {
-                excessReturns.addReversals(request.getAddReversals().getReversalsList());
-                yield CompletableFuture.completedFuture(response.setIncarnation(excessReturns.getIncarnation()));
-            }
+            case ADD_REVERSALS ->
+                excessReturns
+                        .addReversals(request.getAddReversals().getReversalsList())
+                        .thenApply(response::setIncarnation);
             case FLUSH_REVERSALS -> reversals.flushReversals().thenApply(response::addAllReceiverIncarnations);
             case LIST_EXCESS_RETURNS ->
                 excessReturns
                         .listExcessReturns(request.getListExcessReturns())
-                        .thenApply(response.setIncarnation(excessReturns.getIncarnation())::addAllExcessReturns);
+                        .thenApply(listed ->
+                                response.addAllExcessReturns(listed).setIncarnation(excessReturns.getIncarnation()));
             case KIND_NOT_SET ->
                 CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
         };

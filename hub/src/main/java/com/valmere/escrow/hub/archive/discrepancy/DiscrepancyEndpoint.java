@@ -152,7 +152,8 @@ public final class DiscrepancyEndpoint {
                         if (flushes.stream()
                                 .anyMatch(flush ->
                                         flush.getReceiverIncarnations(shard - 1) != response.getIncarnation())) {
-                            throw new UnavailableException("a node of hub " + hub + " restarted during the read");
+                            throw new UnavailableException(
+                                    "a node of hub " + hub + " restarted its search during the read");
                         }
                         return response;
                     })));

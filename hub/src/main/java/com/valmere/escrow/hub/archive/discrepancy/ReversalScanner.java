@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * Finds the voids and linked returns in this node's archive, and sends each to the {@link ExcessReturnFinder} of the
  * node in this hub that archives its original.
  *
- * <p>All of this is derived, so it lives in memory: when either node restarts, the scan starts over. Confined to the
- * event loop.
+ * <p>The scan starts over when this node restarts or a finder's incarnation changes. A round that a finder refuses is
+ * repeated. Confined to the event loop.
  */
 public final class ReversalScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReversalScanner.class);
@@ -129,7 +129,7 @@ public final class ReversalScanner {
         }
     }
 
-    /** Sends a message to every node, even an empty one, to learn whether it has restarted. */
+    /** Sends a message to every node, even an empty one, to learn its incarnation. */
     private CompletableFuture<List<Long>> sendReversals(List<Reversal> reversals) {
         return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount()).mapToObj(shard -> {
             Reversals.Builder batch = Reversals.newBuilder();

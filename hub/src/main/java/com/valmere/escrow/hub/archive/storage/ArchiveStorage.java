@@ -170,6 +170,11 @@ public final class ArchiveStorage {
         return histories.containsKey(store) ? getHistory(store).getCheckpointPosition() : 0;
     }
 
+    /** Returns the position through which this process has pruned the files of {@code store}. */
+    public long getPrunedPosition(int store) {
+        return histories.containsKey(store) ? getHistory(store).getPrunedFilePosition() : 0;
+    }
+
     /** Returns a block that covers at least {@code extent}. Blocking and thread-safe. */
     public Block readBlock(Extent extent) throws IOException {
         if (extent.tailBlock() != null) {

@@ -57,6 +57,10 @@ final class StoreHistory {
         return end > prunedFilePosition ? getExtents(0, end) : List.of();
     }
 
+    long getPrunedFilePosition() {
+        return prunedFilePosition;
+    }
+
     void markPruned(long position) {
         prunedFilePosition = position;
     }
