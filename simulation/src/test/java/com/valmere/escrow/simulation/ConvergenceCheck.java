@@ -8,6 +8,7 @@ import static com.valmere.escrow.simulation.model.Promise.S3;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulation.model.ExcessReturnModel;
 import com.valmere.escrow.simulation.model.History;
 import com.valmere.escrow.simulation.model.Key;
 import com.valmere.escrow.simulation.model.TillOperation;
@@ -60,6 +61,12 @@ record ConvergenceCheck(
         // A throttled link stays blocked until its queue has drained, and an audit needs every link between the hubs.
         simulator.runUntil(() -> simulator.getTimeMs() >= drainTimeMs);
         checkAudit();
+        for (NodeId node : NodeId.ofHub(1, 1).getGroupMembers()) {
+            JsonNode page = client.await(Request.ofGet(List.of(node), "/v1/discrepancies?limit=10000"));
+            new ExcessReturnModel(history)
+                    .checkDiscrepancies(
+                            page.required("discrepancies").valueStream().toList());
+        }
         balances.forEach((key, balance) -> {
             if (key.kind() == Key.Kind.GIFT_CARD) {
                 JsonNode card = client.await(Request.ofWrite(
