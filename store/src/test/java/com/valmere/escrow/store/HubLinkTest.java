@@ -11,12 +11,14 @@ import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -300,6 +302,34 @@ class HubLinkTest {
                 .containsExactly(1L, 100L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBacklogOfManyKeysIsSealedInFilesAndMergedOnce(boolean areFilesDamaged) throws IOException {
+        List<Long> items = IntStream.range(0, 60)
+                .mapToObj(index -> store.addItem("item-" + index, 10))
+                .toList();
+        store.cutLink();
+        store.simulator.runFor(5_000);
+        IntStream.range(0, items.size()).forEach(index -> store.sellItem("item-" + index, 3));
+        store.simulator.runFor(15_000);
+        for (NodeId member : StoreFixture.MEMBERS) {
+            assertThat(listSummaryFiles(member)).hasSizeGreaterThan(4);
+            for (String path : areFilesDamaged ? listSummaryFiles(member) : List.<String>of()) {
+                SimulatedDisk disk = store.getHost(member).getDisk();
+                disk.flipBit(path, disk.getSizeBytes(path) * Byte.SIZE / 2);
+            }
+        }
+
+        store.reconnectStore();
+        store.simulator.runFor(2_000);
+
+        assertThat(items)
+                .allSatisfy(
+                        item -> assertThat(store.getMergedTotals(item).spent).isEqualTo(3));
+        assertThat(StoreFixture.MEMBERS)
+                .allSatisfy(member -> assertThat(listSummaryFiles(member)).isEmpty());
+    }
+
     @Test
     void anItemCreatedDuringACutIsNotRefusedDuringRecovery() {
         store.partitionStore();
@@ -357,6 +387,12 @@ class HubLinkTest {
 
         assertThat(faulty.getMergedTotals(key).spent).isEqualTo(300);
         assertThat(faulty.getSlice("milk")).isEqualTo(700);
+    }
+
+    private List<String> listSummaryFiles(NodeId member) {
+        return store.getHost(member).getDisk().listAllPaths().stream()
+                .filter(path -> path.endsWith(".report"))
+                .toList();
     }
 
     private static boolean isStagedPart(Report report) {

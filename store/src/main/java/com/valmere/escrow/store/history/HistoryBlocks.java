@@ -1,14 +1,10 @@
 package com.valmere.escrow.store.history;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
-import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.runtime.DiskFile;
-import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.cache.FileCache;
 import java.io.IOException;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +13,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns the event log into history blocks. During a cut it prepares them as files, so that the heal costs the tills no
- * CPU. The files are a cache: they are never synced, and a block whose file is damaged is encoded again. Confined to the
- * event loop; all file access and encoding run in the background.
+ * CPU. A block whose file is damaged is encoded again. Confined to the event loop; all file access and encoding run in
+ * the background.
  */
 public final class HistoryBlocks {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryBlocks.class);
-    private static final String DIRECTORY_NAME = "history-cache";
     private static final int READ_STEP_POSITIONS = 1_024;
 
     /** A little more than a full block holds. */
@@ -30,6 +25,7 @@ public final class HistoryBlocks {
 
     private final NodeContext context;
     private final HistorySource source;
+    private final FileCache cache;
 
     /** The position that each prepared block follows. */
     private final NavigableSet<Long> afterPositions = new TreeSet<>();
@@ -38,11 +34,10 @@ public final class HistoryBlocks {
     private long discardedPosition;
     private boolean isPreparing;
 
-    /** Deletes the files of an earlier process. */
     HistoryBlocks(NodeContext context, HistorySource source) {
         this.context = context;
         this.source = source;
-        deleteFiles(Disk::listFiles);
+        this.cache = new FileCache(context, "history-cache");
     }
 
     /** Returns a block of the operations that follow {@code afterPosition}. */
@@ -56,7 +51,7 @@ public final class HistoryBlocks {
         return context.loop().runInBackground(() -> {
             if (isPrepared) {
                 try {
-                    return readBlock(afterPosition);
+                    return Block.parse(cache.readFile(getFileName(afterPosition)));
                 } catch (IOException e) {
                     LOGGER.warn("Encoding the block after position {} again: {}", afterPosition, e.toString());
                 }
@@ -91,12 +86,8 @@ public final class HistoryBlocks {
     public void discardBlocks(long position) {
         discardedPosition = position;
         NavigableSet<Long> discarded = afterPositions.headSet(position, false);
-        if (!discarded.isEmpty()) {
-            List<String> names =
-                    discarded.stream().map(HistoryBlocks::getFileName).toList();
-            discarded.clear();
-            deleteFiles(_ -> names);
-        }
+        cache.deleteFiles(discarded.stream().map(HistoryBlocks::getFileName).toList());
+        discarded.clear();
     }
 
     private Block encodeBlock(long afterPosition, long readPosition, long lastPosition) throws IOException {
@@ -115,40 +106,8 @@ public final class HistoryBlocks {
     }
 
     private long writeBlock(Block block) throws IOException {
-        try (DiskFile file = openDirectory().openFile(getFileName(block.getAfterPosition()))) {
-            file.truncate(0);
-            file.write(0, block.getBytes().asReadOnlyByteBuffer());
-        }
+        cache.writeFile(getFileName(block.getAfterPosition()), block.getBytes());
         return block.getLastPosition();
-    }
-
-    private Block readBlock(long afterPosition) throws IOException {
-        try (DiskFile file = openDirectory().openFile(getFileName(afterPosition))) {
-            return Block.parse(UnsafeByteOperations.unsafeWrap(DiskFiles.readPrefix(file, Block.MAX_SIZE_BYTES)));
-        }
-    }
-
-    private interface FileSelector {
-        List<String> selectFiles(Disk directory) throws IOException;
-    }
-
-    private void deleteFiles(FileSelector selector) {
-        context.loop()
-                .runInBackground(() -> {
-                    Disk directory = openDirectory();
-                    for (String name : selector.selectFiles(directory)) {
-                        directory.delete(name);
-                    }
-                    return true;
-                })
-                .exceptionally(failure -> {
-                    LOGGER.warn("Cannot delete files in {}: {}", DIRECTORY_NAME, failure.toString());
-                    return false;
-                });
-    }
-
-    private Disk openDirectory() throws IOException {
-        return context.disk().openDirectory(DIRECTORY_NAME);
     }
 
     private static String getFileName(long afterPosition) {

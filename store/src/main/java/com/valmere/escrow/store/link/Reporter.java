@@ -15,6 +15,9 @@ import com.valmere.escrow.store.state.StoreState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,23 +182,34 @@ final class Reporter {
         }
     }
 
-    /** Sends a long cut's summaries, each after a report of the few events that precede it. */
+    /** Sends a long cut's summaries, and reports of the events between them. */
     private void sendSummaries() {
-        long startPosition = summarizer.getStartPosition();
-        List<Stream> preceding = new ArrayList<>();
-        List<Report.Builder> summaries = new ArrayList<>();
+        Map<Long, List<Stream>> precedingByEndPosition = new TreeMap<>();
         for (Stream stream : streams) {
-            if (isReady(stream) && stream.window.getNextStartPosition() < startPosition) {
-                preceding.add(stream);
-            } else if (isReady(stream) && stream.window.getNextStartPosition() == startPosition) {
-                stream.isDue = false;
-                summaries.add(createEmptyReport(stream)
-                        .mergeFrom(summarizer.getSummary(stream.shard))
-                        .setIsPartial(true));
+            long position = stream.window.getNextStartPosition();
+            long summaryPosition = summarizer.findStartPosition(position);
+            if (summaryPosition == BacklogSummarizer.NO_SUMMARY || !isReady(stream)) {
+                continue;
+            }
+            if (summaryPosition == position) {
+                sendSummary(stream, position);
+            } else {
+                precedingByEndPosition
+                        .computeIfAbsent(summaryPosition, _ -> new ArrayList<>())
+                        .add(stream);
             }
         }
-        buildInBackground(preceding, startPosition);
-        sendReports(summaries);
+        precedingByEndPosition.forEach((endPosition, preceding) -> buildInBackground(preceding, endPosition));
+    }
+
+    private void sendSummary(Stream stream, long startPosition) {
+        stream.isDue = false;
+        Report.Builder header = createEmptyReport(stream).setIsPartial(true);
+        sendWhenBuilt(
+                List.of(stream),
+                summarizer
+                        .readSummary(startPosition, stream.shard)
+                        .thenApply(summary -> List.of(header.mergeFrom(summary))));
     }
 
     private boolean isReady(Stream stream) {
@@ -235,8 +249,12 @@ final class Reporter {
             return;
         }
         ReportBuilder builder = createBuilder(dueStreams);
+        sendWhenBuilt(dueStreams, context.loop().runInBackground(() -> builder.buildReports(lastPosition)));
+    }
+
+    private void sendWhenBuilt(List<Stream> dueStreams, CompletableFuture<List<Report.Builder>> builtReports) {
         dueStreams.forEach(stream -> stream.isBuilding = true);
-        context.loop().runInBackground(() -> builder.buildReports(lastPosition)).whenComplete((reports, failure) -> {
+        builtReports.whenComplete((reports, failure) -> {
             dueStreams.forEach(stream -> stream.isBuilding = false);
             if (committer.isStopped()) {
                 return;
@@ -245,7 +263,7 @@ final class Reporter {
                 sendReports(reports);
                 scheduleFlush();
             } else {
-                LOGGER.error("cannot read the event log for a report", failure);
+                LOGGER.error("cannot build a report", failure);
             }
         });
     }
