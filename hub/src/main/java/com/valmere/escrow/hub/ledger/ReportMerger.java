@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 
@@ -146,9 +147,8 @@ record ReportMerger(
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
         sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective());
-        if (isNewEpoch) {
-            sessionCommands.fenceSession(session, lastReport.getEpoch());
-        }
+        LongList cancelledKeys =
+                isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 
         LongSortedSet claimedKeys = new LongAVLTreeSet();
         for (Report report : reports) {
@@ -173,6 +173,8 @@ record ReportMerger(
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
+        // Otherwise a recovery that lapses once would leave the slices that its cut emptied to a borrow each.
+        cancelledKeys.longStream().filter(Keys::isItem).forEach(key -> grants.refillSlice(table.get(key), session));
         sessions.markForReview(session);
     }
 

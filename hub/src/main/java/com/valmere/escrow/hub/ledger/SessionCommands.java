@@ -11,6 +11,8 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.Retirement;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 
 /** A session's life: opening, acknowledging directives, the fence, expiry and retirement. */
@@ -47,14 +49,19 @@ record SessionCommands(
         }
     }
 
-    /** Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. */
-    void fenceSession(Session session, long epoch) {
+    /**
+     * Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. Returns
+     * the keys of the cancelled grants.
+     */
+    LongList fenceSession(Session session, long epoch) {
+        LongList cancelledKeys = new LongArrayList();
         session.beginEpoch(epoch);
         session.recordConnection(clock.getWallTimeMs());
         sessions.notifyStore(session.getStore());
         for (PendingDirective pending : session.getDirectives().cancelAll()) {
             Directive directive = pending.getDirective();
             cancelGrant(session, directive.getGrant());
+            cancelledKeys.addAll(directive.getGrant().getKeysList());
             for (int i = 0; i < pending.getCatalogPageSize(); i++) {
                 Item item = table.getItem(directive.getCatalogPage().getFirstIndex() + i);
                 item.cancelInitialShare(session);
@@ -64,6 +71,7 @@ record SessionCommands(
                 session.getDirectives().add(directive.toBuilder());
             }
         }
+        return cancelledKeys;
     }
 
     /** Sends what a store must apply before it counts as connected. */

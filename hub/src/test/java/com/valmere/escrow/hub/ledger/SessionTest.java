@@ -56,9 +56,32 @@ class SessionTest {
 
         chain.healStore(store);
 
-        assertThat(store.getSlice(key)).isEqualTo(10);
+        // The store is topped up to its target, which is less than the share that the other store received in time.
+        assertThat(store.getSlice(key))
+                .isEqualTo(30)
+                .isLessThan(chain.getStore(2).getSlice(key));
+        assertThat(chain.getItem(key).getHeld())
+                .isEqualTo(30 + chain.getStore(2).getSlice(key));
         assertThat(store.getSlice(lateKey)).isEqualTo(250);
         assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(500);
+    }
+
+    @Test
+    void aRefillThatTheFenceCancelsIsGrantedAgainOnce() {
+        long emptiedKey = chain.importItem(1_000);
+        chain.runUntilConverged();
+        store.spend(emptiedKey, store.getSlice(emptiedKey));
+        chain.mergeReport(store.createReport(Integer.MAX_VALUE));
+        long held = chain.getItem(emptiedKey).getHeld();
+        chain.cutStore(store);
+        assertThat(store.getSlice(emptiedKey)).isZero();
+
+        chain.healStore(store);
+
+        assertThat(store.getSlice(emptiedKey))
+                .isPositive()
+                .isEqualTo(held - chain.getStore(2).getSlice(emptiedKey));
+        assertThat(chain.getItem(emptiedKey).getHeld()).isEqualTo(held);
     }
 
     @Test
