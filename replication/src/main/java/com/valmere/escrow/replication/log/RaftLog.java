@@ -27,6 +27,9 @@ public final class RaftLog implements Closeable {
     /** Exceeds the number of records that a lost disk can have written unheard. */
     private static final long RECORD_NUMBER_GAP = 1L << 24;
 
+    /** Few enough that an entry leaves the cache before the garbage collector promotes it. */
+    private static final int MAX_CACHED_ENTRY_COUNT = 64;
+
     private final SegmentChain segments;
     private final long maxCacheBytes;
     private final IntArrayList terms = new IntArrayList();
@@ -230,7 +233,8 @@ public final class RaftLog implements Closeable {
         runningWrite.complete();
         runningWrite = null;
         recordNumber++;
-        while (cacheBytes > maxCacheBytes && cache.size() > terms.size() - locations.size()) {
+        while ((cacheBytes > maxCacheBytes || cache.size() > MAX_CACHED_ENTRY_COUNT)
+                && cache.size() > terms.size() - locations.size()) {
             evictEntry(getLastIndex() - cache.size() + 1);
         }
     }
