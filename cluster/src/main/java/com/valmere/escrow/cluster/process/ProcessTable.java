@@ -2,15 +2,14 @@ package com.valmere.escrow.cluster.process;
 
 import com.valmere.escrow.cluster.CommandException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A snapshot of this machine's processes, by main class and configuration file: their last two arguments.
@@ -41,12 +40,16 @@ public final class ProcessTable {
                 List.of(spec.mainClass().getName(), spec.configFile().toString())));
     }
 
-    /** Returns whether all threads have ended, so that ports and file locks are free. A zombie has exited. */
+    /**
+     * Returns whether all threads have ended, so that ports and file locks are free. An exiting process loses its
+     * arguments before it closes its files, and its main thread may be a zombie before the others have ended.
+     */
     static boolean hasExited(ProcessHandle process) {
-        try (Stream<Path> threads = Files.list(getDirectory(process).resolve("task"))) {
-            return !process.isAlive()
-                    || (threads.count() <= 1 && readArguments(process).isEmpty());
-        } catch (IOException | UncheckedIOException _) {
+        try {
+            List<String> status =
+                    Files.readAllLines(getDirectory(process).resolve("status"), StandardCharsets.ISO_8859_1);
+            return !process.isAlive() || status.containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+        } catch (IOException _) {
             return true;
         }
     }
