@@ -86,6 +86,17 @@ public final class DeploymentClient implements AutoCloseable {
         return probeNode(node, "/v1/status").map(ApiResponse::parseJson);
     }
 
+    /** Returns whether {@code node} is ready and, if it belongs to a store, in the mode "connected". */
+    public boolean isConnected(NodePlacement node) {
+        if (probeNode(node, "/readyz").isEmpty()) {
+            return false;
+        }
+        return node.id().role() == Role.HUB
+                || probeStatus(node)
+                        .map(status -> status.path("mode").asString(""))
+                        .equals(Optional.of("connected"));
+    }
+
     private ApiClient createClient(List<NodePlacement> nodes) {
         NodeId first = nodes.getFirst().id();
         return new ApiClient(

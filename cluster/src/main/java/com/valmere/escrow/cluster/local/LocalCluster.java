@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A chain on loopback: real node processes, and a proxy process on every wide-area link. All its files are in one
@@ -177,7 +176,7 @@ public final class LocalCluster {
         try (DeploymentClient client = openClient()) {
             for (NodePlacement node : nodes) {
                 boolean isConnected = Polling.waitUntil(CONNECT_TIMEOUT, () -> {
-                    if (isConnected(client, node)) {
+                    if (client.isConnected(node)) {
                         return true;
                     }
                     processes.requireRunning(nodes);
@@ -189,15 +188,5 @@ public final class LocalCluster {
                 }
             }
         }
-    }
-
-    private static boolean isConnected(DeploymentClient client, NodePlacement node) {
-        if (client.probeNode(node, "/readyz").isEmpty()) {
-            return false;
-        }
-        return node.id().role() == NodeId.Role.HUB
-                || client.probeStatus(node)
-                        .map(status -> status.path("mode").asString(""))
-                        .equals(Optional.of("connected"));
     }
 }

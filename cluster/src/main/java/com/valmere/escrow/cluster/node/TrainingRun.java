@@ -37,8 +37,8 @@ final class TrainingRun {
     private static final int SALE_COUNT = 60;
     private static final int LINE_COUNT = 8;
 
-    /** Frequent reports keep the run short. */
-    private static final Timeouts TIMEOUTS = new Timeouts(10, 30_000, 30_000, 30_000, 1_000);
+    /** Frequent reports keep the run short. No timeout may refuse a sale, however busy the machine is. */
+    private static final Timeouts TIMEOUTS = new Timeouts(10, 30_000, 30_000, 30_000, 30_000);
 
     private TrainingRun() {}
 
@@ -74,9 +74,7 @@ final class TrainingRun {
             importCatalog(client.createHubClient());
             for (NodeId node : STORE_NODES) {
                 NodePlacement placement = client.getDeployment().getNode(node);
-                Polling.waitUntil(
-                        START_TIMEOUT,
-                        () -> client.probeNode(placement, "/readyz").isPresent());
+                Polling.waitUntil(START_TIMEOUT, () -> client.isConnected(placement));
                 client.probeNode(placement, "/metrics");
             }
             client.createHubClient().waitForPropagation();
@@ -114,7 +112,6 @@ final class TrainingRun {
     }
 
     private static void sellBaskets(ApiClient store) {
-
         IntStream.range(0, NodeId.REPLICA_COUNT).parallel().forEach(till -> {
             ApiClient node = store.withPreferredUrl(till);
             for (int sequence = 0; sequence < SALE_COUNT / NodeId.REPLICA_COUNT; sequence++) {
