@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 final class AotCache {
     private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
-    private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(5);
+
+    /** Without it, every start of a node would wait for a training run that fails again. */
+    private static final Duration RETRY_DELAY = Duration.ofHours(1);
 
     private final List<String> javaCommand;
     private final List<Path> jars;
@@ -63,6 +67,7 @@ final class AotCache {
         try {
             new LockFile(directory, "aot.lock").runLocked(() -> {
                 if (!Files.exists(file)) {
+                    requireNoRecentFailure(file);
                     System.err.println("escrow: creating the nodes' ahead-of-time cache, once for this installation");
                     deleteObsoleteFiles(directory);
                     runTraining(file);
@@ -73,6 +78,21 @@ final class AotCache {
             LOGGER.warn("starting nodes without an AOT cache: {}", e.getMessage());
             return Optional.empty();
         }
+    }
+
+    private static void requireNoRecentFailure(Path file) throws IOException {
+        Path failureLog = getFailureLog(file);
+        if (Files.exists(failureLog)
+                && Files.getLastModifiedTime(failureLog)
+                        .toInstant()
+                        .plus(RETRY_DELAY)
+                        .isAfter(Instant.now())) {
+            throw new IOException("a recent training run failed; delete its output, " + failureLog + ", to try again");
+        }
+    }
+
+    private static Path getFailureLog(Path file) {
+        return Path.of(file + ".failed.log");
     }
 
     private static void deleteObsoleteFiles(Path directory) throws IOException {
@@ -100,8 +120,11 @@ final class AotCache {
                 .redirectOutput(logFile.toFile())
                 .start();
         if (!Polling.waitUntil(TRAINING_TIMEOUT, () -> !process.isAlive()) || process.exitValue() != 0) {
+            // The run's process holds the reservation of its descendants' ports.
+            process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly();
-            throw new IOException("the training run failed; its output is in " + logFile);
+            Path failureLog = Files.move(logFile, getFailureLog(file));
+            throw new IOException("the training run failed; its output is in " + failureLog);
         }
         // A cache that a power loss had torn would crash every node at its start.
         try (FileChannel channel = FileChannel.open(outputFile)) {

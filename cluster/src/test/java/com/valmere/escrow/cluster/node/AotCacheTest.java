@@ -3,8 +3,10 @@ package com.valmere.escrow.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,9 +36,19 @@ class AotCacheTest {
     }
 
     @Test
-    void isAbsentAfterAFailedTrainingRun() {
-        assertThat(new AotCache(List.of("false"), List.of()).findOrCreate(List.of(directory)))
-                .isEmpty();
+    void isAbsentAfterAFailedTrainingRunWhichIsRepeatedOnlyAfterADelay() throws IOException {
+        Path runs = directory.resolve("runs");
+        AotCache cache = new AotCache(List.of("sh", "-c", "echo run >> \"$0\"; exit 1", runs.toString()), List.of());
+
+        assertThat(cache.findOrCreate(List.of(directory))).isEmpty();
+        assertThat(cache.findOrCreate(List.of(directory))).isEmpty();
+        assertThat(runs).hasContent("run");
+
+        try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "*.log")) {
+            Files.setLastModifiedTime(logs.iterator().next(), FileTime.fromMillis(0));
+        }
+        assertThat(cache.findOrCreate(List.of(directory))).isEmpty();
+        assertThat(runs).hasContent("run\nrun");
     }
 
     private Path findOrCreateCache(Path jar) {
