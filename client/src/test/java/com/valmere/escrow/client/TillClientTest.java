@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,7 @@ class TillClientTest {
     private final HttpClient httpClient = HttpClient.newHttpClient();
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> receivedBodies = new CopyOnWriteArrayList<>();
+    private final Set<Integer> requestedPorts = ConcurrentHashMap.newKeySet();
 
     @AfterEach
     void stopServers() {
@@ -42,11 +45,18 @@ class TillClientTest {
 
     @Test
     void sameBodyGoesToEachNodeUntilOneAnswers() throws IOException {
+        // Attempts overlap on a slow machine, so the last node's may arrive before the others'.
+        HttpHandler acceptLast = exchange -> (requestedPorts.size() == 5 ? ACCEPT : STAY_SILENT).handle(exchange);
         TillClient client = createClient(
-                LONG_TIMEOUT, DROP_CONNECTION, createHandler(503, "{}"), createHandler(429, "{}"), STAY_SILENT, ACCEPT);
+                LONG_TIMEOUT,
+                DROP_CONNECTION,
+                createHandler(503, "{}"),
+                createHandler(429, "{}"),
+                STAY_SILENT,
+                acceptLast);
 
         assertThat(client.submit(IDENTITY, SALE)).isEqualTo(ACCEPTED);
-        assertThat(receivedBodies).hasSizeGreaterThanOrEqualTo(4).containsOnly("""
+        assertThat(receivedBodies).hasSizeGreaterThanOrEqualTo(5).containsOnly("""
                 {"till":"7","sequence":3,"lines":[{"sku":"milk","quantity":2}],"earn_points":0,"redeem_points":0}""");
     }
 
@@ -114,6 +124,7 @@ class TillClientTest {
             HttpServer server = HttpServer.create(
                     new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
                         receivedBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                        requestedPorts.add(exchange.getLocalAddress().getPort());
                         node.handle(exchange);
                     });
             server.start();

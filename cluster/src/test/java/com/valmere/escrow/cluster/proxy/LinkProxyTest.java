@@ -69,6 +69,9 @@ class LinkProxyTest {
         applyConditions(STORE_CUT);
         try (Socket abandoned = dialProxy()) {
             abandoned.getOutputStream().write(1);
+            abandoned.shutdownOutput();
+            // Returns once the proxy has processed the end of the stream, which must precede the heal.
+            assertThat(abandoned.getInputStream().read()).isEqualTo(-1);
         }
         try (Socket waiting = dialProxy()) {
             waiting.getOutputStream().write(2);

@@ -15,6 +15,7 @@ import com.valmere.escrow.transport.http.RawHttpClient.Response;
 import com.valmere.escrow.transport.security.Authenticator;
 import com.valmere.escrow.transport.security.CertifiedKey;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.security.KeyStore;
 import java.util.ArrayList;
@@ -200,7 +201,7 @@ class HttpServerTest {
         RawHttpClient firstClient = connect().send(DEFERRED_REQUEST);
         waitUntil(() -> !deferredResponses.isEmpty());
 
-        Response response = connect().send(formatPost("abc")).readResponse();
+        Response response = sendBeforeAccept(formatPost("abc")).readResponse();
 
         assertProblem(response, 429, "overloaded");
         assertThat(response.headers()).containsKey("Retry-After");
@@ -213,9 +214,9 @@ class HttpServerTest {
     @Test
     void timesOutABodyAHandlerAndAnIdleConnection() throws Exception {
         startServer(new HttpLimits(100, 100, 100, 1_000, 2_000, 200), false);
-        RawHttpClient slowHead = connect().send("POST /TILL HT");
-        RawHttpClient slowBody = connect().send(POST_HEAD + "Content-Length: 2\n\na");
-        RawHttpClient slowHandler = connect().send(DEFERRED_REQUEST);
+        RawHttpClient slowHead = sendBeforeAccept("POST /TILL HT");
+        RawHttpClient slowBody = sendBeforeAccept(POST_HEAD + "Content-Length: 2\n\na");
+        RawHttpClient slowHandler = sendBeforeAccept(DEFERRED_REQUEST);
 
         assertProblem(slowBody.readResponse(), 408, "request_timeout");
         assertProblem(slowHandler.readResponse(), 503, "outcome_unknown");
@@ -291,6 +292,17 @@ class HttpServerTest {
     private RawHttpClient connect() throws IOException {
         clients.add(new RawHttpClient(new Socket(address.resolve().getAddress(), address.port())));
         return clients.getLast();
+    }
+
+    /** Runs on the server's loop, so that no idle timeout can expire between the connection and {@code text}. */
+    private RawHttpClient sendBeforeAccept(String text) {
+        return testLoop.call(() -> {
+            try {
+                return connect().send(text);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     private void completeDeferredResponse() throws InterruptedException {

@@ -225,7 +225,10 @@ class PeerNetworkTest {
             throw failure;
         }));
 
-        new TestNode(STORE).addRoute(hub).send(HUB, Channel.DIRECTORY, "");
+        TestNode store = new TestNode(STORE).addRoute(hub);
+        // A message expires if the handshake is slow.
+        store.deliver(hub, Channel.SESSION, "dial");
+        store.send(HUB, Channel.DIRECTORY, "");
         hub.waitForMetric(REJECTED_MESSAGES, 1);
         assertThat(hub.testLoop.haltCauses).isEmpty();
 
