@@ -30,20 +30,21 @@ class BenchCommandTest {
     void scenariosPassTheirChecks(TestChain chain) throws IOException {
         assertThat(runBench(
                         chain,
-                        "store --items 100 --warmup-s 0 --duration-s 1 --saturated-s 1 --tills 8 --work-dir",
+                        "store --seed 1 --items 100 --warmup-s 0 --duration-s 1 --saturated-s 1 --tills 8 --work-dir",
                         directory))
                 .containsKeys("p99_ms", "floor_p99_ms", "cpu_ms_per_sale", "pss_mib", "saturated_sales_per_s");
-        assertThat(runBench(chain, "failover --items 100 --rate 100 --rounds 1 --warmup-s 0 --fault-s 0.5"))
+        assertThat(runBench(chain, "failover --seed 2 --items 100 --rate 100 --rounds 1 --warmup-s 0 --fault-s 0.5"))
                 .containsKeys("kill_max_gap_ms", "pause_max_gap_ms", "hub_loss_max_covered_sale_ms");
 
         Path baskets = Files.writeString(directory.resolve("baskets.csv"), "whole milk,tea\nrolls/buns\n");
-        assertThat(runBench(chain, "peak --warmup-s 0 --duration-s 1.5 --prefetch on --cut 2 --baskets", baskets))
+        assertThat(runBench(
+                        chain, "peak --seed 3 --warmup-s 0 --duration-s 1.5 --prefetch on --cut 2 --baskets", baskets))
                 .containsKeys("sales_per_s", "p99_ms", "borrow_pct", "false_refusal_pct");
         assertThat(chain.getHubs().getItem("rolls/buns").sold()).isPositive();
 
         assertThat(runBench(
                         chain,
-                        "storm --items 100 --accounts 100 --backlog 5000 --warmup-s 2 --duration-s 1 --kill-after-s 0 --work-dir",
+                        "storm --seed 4 --items 100 --accounts 100 --backlog 5000 --warmup-s 2 --duration-s 1 --kill-after-s 0 --work-dir",
                         directory))
                 .containsEntry("backlog", "5000")
                 .containsEntry("compensations", "4")
