@@ -1,5 +1,6 @@
 package com.valmere.escrow.systemtests;
 
+import static com.valmere.escrow.systemtests.harness.Borrows.sellWithBorrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,7 +58,11 @@ class ArchiveTest {
         assertThat(result.output())
                 .contains("hub 2: item " + sku + ": balance is 995 in the ledger, and 990 by the history")
                 .doesNotContain("hub 1:", "hub 3:");
-        try (SalesLoad load = new SalesLoad(List.of(chain.createTill(2)), chain.createItem(10_000_000))) {
+        String ampleSku = chain.createItem(10_000_000);
+        // Store 1 moves the ledger, but may be comparable between two sales. The cut keeps store 2 ahead of the hubs.
+        chain.waitUntilMerged(2);
+        chain.getLinks().cutStores(List.of(2));
+        try (SalesLoad load = new SalesLoad(List.of(chain.createTill(1), chain.createTill(2)), ampleSku)) {
             load.waitForProgress();
             assertThat(chain.runCommand("audit").requireSuccess())
                     .contains("store-2-1: selling")
@@ -89,7 +94,8 @@ class ArchiveTest {
 
         ApiResponse retry = till.getApi().sendRequest("POST", "/v1/sales", firstSale);
         assertThat(retry.getProblemCode()).isEqualTo("identity_expired");
-        JsonNode secondSale = till.sellItem(sku, 893).requireSuccess();
+        JsonNode secondSale = sellWithBorrow(till, Map.of("lines", List.of(Till.createLine(sku, 893))))
+                .requireSuccess();
         assertThat(secondSale.required("position").asLong()).isGreaterThan(firstPosition);
         assertThat(till.sellItem(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");
         chain.waitUntilMerged(1);

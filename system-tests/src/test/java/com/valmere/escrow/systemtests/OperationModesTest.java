@@ -1,5 +1,6 @@
 package com.valmere.escrow.systemtests;
 
+import static com.valmere.escrow.systemtests.harness.Borrows.sellWithBorrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,16 +109,14 @@ class OperationModesTest {
         String cardCode = issueGiftCard(50);
         Till otherTill = chain.createTill(2);
 
-        assertThat(otherTill
-                        .postOperation("/v1/sales", createPayment(POINTS + 1, cardCode, 50))
+        assertThat(sellWithBorrow(otherTill, createPayment(POINTS + 1, cardCode, 50))
                         .getProblemCode())
                 .isEqualTo("insufficient_points");
-        assertThat(otherTill
-                        .postOperation("/v1/sales", createPayment(POINTS, cardCode, 51))
+        assertThat(sellWithBorrow(otherTill, createPayment(POINTS, cardCode, 51))
                         .getProblemCode())
                 .isEqualTo("insufficient_funds");
-        Map<String, Object> payment = otherTill.createBody(createPayment(POINTS, cardCode, 50));
-        otherTill.getApi().sendRequest("POST", "/v1/sales", payment).requireSuccess();
+        JsonNode payment =
+                sellWithBorrow(otherTill, createPayment(POINTS, cardCode, 50)).requireSuccess();
         assertThat(otherTill
                         .getApi()
                         .getJson("/v1/accounts/" + account)

@@ -1,0 +1,33 @@
+# Tests on a slow or stalled machine
+
+A test that had always passed failed once on a busy build machine. The others were then run under two kinds of stress:
+busy loops on the same cores, and `SIGSTOP` of single JVMs for 20 ms to 2 s, every 1 to 10 s for each.
+
+| Stress | Runs | What failed |
+|---|---|---|
+| `transport`, `client`, `cluster` and the console, stalls of up to 0.5 s (some 2.5 s) | 93 | Nothing |
+| All system tests, stalls of up to 0.5 s | 3 | Nothing |
+| The same, up to 0.8 s | 3 | Once: a data directory was still locked after a kill |
+| Eleven classes of them, up to 2 s | 3 | Twice a borrow timed out, and once a lease lapsed |
+| All system tests, 16 busy loops on 8 cores | 1 | The AOT training timed out, which failed four tests |
+| The AOT training alone, 3 busy loops on 2 cores, stalls of up to 1.2 s | 18 | 16 runs; after the fix, none of 12 |
+
+Random stalls found the borrow timeouts one at a time. A temporary change that withheld each borrow for 1.3 s found five
+such tests in one run, and showed that the training depended on the timeout too.
+
+## The borrow timeout
+
+| Option | Result |
+|---|---|
+| A longer timeout in the tests' chains | Not built. The fault tests share those chains, a shard denies a borrow after 12 ticks anyway, and the scenarios run on the defaults. |
+| Repeat a refused sale until it succeeds | Not built. It would hide a wrong refusal. |
+| **Repeat it only if the refusal took the whole timeout** | Chosen where the borrow is the subject. A lower bound on a duration holds on any machine. |
+| **Prefetch until the store holds the stock** | Chosen where the output shows sequence numbers. A void returns units to the pool, so one test prefetches twice. |
+
+## Wrong guesses and limits
+
+- The simulation was suspected of depending on the iteration order of `Set.of` or on identity hashes. Six seeds gave equal
+  digests in two JVMs with different hash generators.
+- A stall of about 2 s can lapse a lease of 3 s, most easily behind `OperationModesTest`'s round trip of 800 ms. The store is
+  then rightly partitioned, and a test that asserts its mode fails. The tests keep the default lease.
+- At 20 s for each JVM's start, the outage in one `DiskFaultTest` outlasts its till's 60 s. The limit stays.
