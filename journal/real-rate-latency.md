@@ -70,6 +70,9 @@ A follower with 400,000 items, restarted on four cores, was ready after 2.4 to 2
 The goal of 2 s is missed. In a later series at 2.8 to 3.0 s, restoring C1's inlining gave 2.6 to 2.7, and restoring method profiles
 (from a short training) 2.5 to 2.8. The rest is unexplained; C2's early work and the other commits in between were not separated.
 
+At `9b45fbd`, timed from the JVM's launch to `/readyz` on six otherwise idle cores, it took 1.1 to 1.4 s, of which 0.25 replayed the
+catalogue. No commit in between was aimed at the start, so the method and the machine's load probably explain the difference.
+
 ## What did not work
 
 - **Training the AOT cache with C2,** so that nodes compile the sale path at their start from recorded profiles. Nodes compiled 2,000
@@ -99,3 +102,22 @@ describes a busy host. The quiet machine's tail was not traced, but two causes a
 
 The leader's profile is flat: a third kernel, a tenth TLS, and no other step above 6%. Only a much shorter path would reach the goal,
 without Netty's pipeline, protobuf or a Raft library.
+
+## The full collections' garbage
+
+The guess had been that a full collection every 20,000 sales was the price of a small heap. But the old generation grew by about
+400 bytes a sale, and a class histogram showed 2,381 Raft entries: the log's cache of 512 KiB holds 70 s of a store's sales, so
+every entry was promoted before it died. The cache now keeps 64 entries at most. Two stores side by side, on six cores each, with
+`bench store --rate 200 --duration-s 400`:
+
+| In those 80,000 sales | Before | After |
+|---|---|---|
+| The leader's full collections, after the one that follows the warm-up | 3 | 0 |
+| A follower's | 3 | 1 |
+
+The one after the benchmark's fast warm-up remains, and still falls into the window at 33 sales/s.
+
+**Shenandoah** would have no such pause. With a soft limit of 64 MiB, one run each on six busy cores, its pauses were below 1 ms. But
+the leader's PSS was 127 MiB in generational mode and 133 with the compact heuristics, against 106. The compact heuristics collected
+without a break, at 100 ms of CPU a sale; the generational mode took 12.6 ms against 3.6, on a machine that was by then twice as
+slow. It was not tuned further, since memory and CPU are goals too.
