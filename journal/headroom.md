@@ -37,9 +37,9 @@ should not follow a link that has just failed.
 
 What is left:
 
-- Slices aim to cover two days, so the store refused a third of its backlog's baskets.
+- Slices aim to cover two days, so a third of the backlog's baskets had a short line.
 - Until its merge, most of the store's sales wait for a borrow's timeout. Its p99 over the 100 s after the heal was 1.3 s.
-- The history is about 200 MB, which needs 80 s of that link. It took 86 s.
+- By arithmetic the history is about 200 MB, which needs 80 s of that link. It took 86 s.
 
 ## Ten times the catalogue
 
