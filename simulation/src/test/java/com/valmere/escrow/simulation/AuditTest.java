@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
@@ -74,6 +75,7 @@ class AuditTest extends ChainFixture {
         assertThat(runAudit("").findValuesAsString("error"))
                 .hasSize(3)
                 .allMatch(error -> error.contains("store 2 is archived through position 0 of 1"));
+        assertThatThrownBy(() -> pruneHistory(7)).hasMessageContaining("store 2 is archived through position 0 of 1");
 
         filter.heal();
         assertCleanAudit();

@@ -73,9 +73,7 @@ public final class AuditEndpoint {
                 "checkpoint " + request.getPathParameter("id"),
                 () -> auditHubs(0, CompareOptions.getDefaultInstance())
                         .thenCompose(hubs -> {
-                            if (hubs.stream().anyMatch(hub -> hub.error() != null || hub.differenceCount() > 0)) {
-                                throw new UnavailableException("the audit does not pass at every hub");
-                            }
+                            hubs.forEach(AuditEndpoint::requirePassed);
                             return new AuditCoordinator(
                                             context, client, skus, context.id().replica())
                                     .saveCheckpoint(timeMs);
@@ -89,6 +87,13 @@ public final class AuditEndpoint {
                             }
                             return new CheckpointResult(false, operationCount);
                         }));
+    }
+
+    private static void requirePassed(HubAudit audit) {
+        if (audit.error() != null || audit.differenceCount() > 0) {
+            throw new UnavailableException("the audit does not pass at hub " + audit.hub() + ": "
+                    + Objects.requireNonNullElse(audit.error(), audit.differenceCount() + " differences"));
+        }
     }
 
     private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
