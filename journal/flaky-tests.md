@@ -24,10 +24,18 @@ such tests in one run, and showed that the training depended on the timeout too.
 | **Repeat it only if the refusal took the whole timeout** | Chosen where the borrow is the subject. A lower bound on a duration holds on any machine. |
 | **Prefetch until the store holds the stock** | Chosen where the output shows sequence numbers. A void returns units to the pool, so one test prefetches twice. |
 
+## A retired store's last release
+
+With stalls of up to 1.4 s, `prune` failed once in `RunbookTest`, and its error named no cause. The first guess was an
+election during its audit, but 36 runs of it on a stalled chain passed. The log's times fitted an audit that waits for
+history. A retiring store logs one release for each shard, and `store retire` waited only for the position that *every*
+shard had merged, so the store could be stopped before it uploaded the last release. The command now waits for
+`highest_merged_position`. The cause is inferred: the failure did not recur in six more runs without the fix.
+
 ## Wrong guesses and limits
 
 - The simulation was suspected of depending on the iteration order of `Set.of` or on identity hashes. Six seeds gave equal
   digests in two JVMs with different hash generators.
-- A stall of about 2 s can lapse a lease of 3 s, most easily behind `OperationModesTest`'s round trip of 800 ms. The store is
+- Stalls of 1.4 to 2 s can lapse a lease of 3 s, most easily behind `OperationModesTest`'s round trip of 800 ms. The store is
   then rightly partitioned, and a test that asserts its mode fails. The tests keep the default lease.
 - At 20 s for each JVM's start, the outage in one `DiskFaultTest` outlasts its till's 60 s. The limit stays.

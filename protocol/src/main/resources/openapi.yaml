@@ -1519,6 +1519,9 @@ components:
         mode: {type: string, examples: [connected, partitioned, recovery]}
         merged_position:
           {$ref: '#/components/schemas/Count', description: The last position that every shard has merged.}
+        highest_merged_position:
+          $ref: '#/components/schemas/Count'
+          description: The last position that any shard has merged. An audit needs the history through it.
         archived_position:
           $ref: '#/components/schemas/Count'
           description: The last position that this hub has archived, or 0 while its node for that store is down.

@@ -182,7 +182,9 @@ final class StoreCommand {
                 Duration timeout = Duration.ofMillis((long) (timeoutSeconds * 1_000));
                 boolean skipsStore = isForced || isLost;
                 if (!Polling.waitUntil(
-                        timeout, () -> hubs.retireStore(store, skipsStore) && (skipsStore || isArchived(hubs)))) {
+                        timeout,
+                        () -> hubs.retireStore(store, skipsStore)
+                                && (skipsStore || hubs.getStore(store).isArchived()))) {
                     throw new CommandException("store " + store + " is closing, but has not yet returned its slices and"
                             + " history; its mode is " + hubs.getStore(store).mode() + ". Repeat this command when it"
                             + " is connected, or see --force and --lost.");
@@ -200,11 +202,6 @@ final class StoreCommand {
         private void endHistory(HubClient hubs) {
             getOutput().println(StoreRebuildCommand.describeHistory(hubs.rebuildStore(store)));
             StoreRebuildCommand.bookGaps(hubs, getOutput());
-        }
-
-        private boolean isArchived(HubClient hubs) {
-            HubClient.Store view = hubs.getStore(store);
-            return view.archivedPosition() >= view.mergedPosition();
         }
 
         private void removeNodes(Deployment deployment) throws IOException {

@@ -22,7 +22,18 @@ public record HubClient(ApiClient api) {
 
     public record Account(String account, long balance, long debt) {}
 
-    public record Store(int store, String mode, long mergedPosition, long archivedPosition, boolean isRetired) {}
+    public record Store(
+            int store,
+            String mode,
+            long mergedPosition,
+            long highestMergedPosition,
+            long archivedPosition,
+            boolean isRetired) {
+        /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
+        public boolean isArchived() {
+            return archivedPosition >= highestMergedPosition;
+        }
+    }
 
     public record Compensation(
             String id,

@@ -37,6 +37,7 @@ final class StoreEndpoints {
             String mode,
             long epoch,
             long mergedPosition,
+            long highestMergedPosition,
             long archivedPosition,
             int openClaimCount,
             long memoryUsageBytes,
@@ -147,6 +148,10 @@ final class StoreEndpoints {
                 mode.getApiName(),
                 sessions.stream().mapToLong(SessionView::getEpoch).max().orElseThrow(),
                 mergedPosition,
+                sessions.stream()
+                        .mapToLong(SessionView::getMergedPosition)
+                        .max()
+                        .orElseThrow(),
                 archivedPosition,
                 sessions.stream().mapToInt(SessionView::getOpenClaimCount).sum(),
                 sessions.stream()

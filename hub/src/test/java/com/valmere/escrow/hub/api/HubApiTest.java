@@ -219,6 +219,19 @@ class HubApiTest {
                 .isEmpty();
     }
 
+    /** A retiring store reports a release to each shard, each at its own position. */
+    @Test
+    void showsAPositionThatOnlyOneShardHasMerged() {
+        hubs.importProduct("milk", 900);
+        stores.getFirst().sell("milk", 1);
+        simulator.runUntil(stores.getFirst().getSession("milk")::isMerged);
+
+        Response store = hubs.get("/v1/stores/1");
+
+        assertThat(store.getLong("merged_position")).isZero();
+        assertThat(store.getLong("highest_merged_position")).isEqualTo(stores.getFirst().eventCountPerReport);
+    }
+
     @Test
     void opensAndRetiresAStore() {
         assertThat(hubs.send("GET", "/v1/stores/9", "").status()).isEqualTo(404);
