@@ -57,3 +57,7 @@ not simulated at that size: 18,000 full catalogues do not fit in one heap.
 A lost directive is resent from the back of the shard's queue, and that wait counted as the store's stall. During an import the
 queue can take longer than the session timeout, so one loss expired the session. Only the time in flight counts now. This was found
 by reading the code, as a suspect for the [full chain's slow import](full-chain.md#the-second-run); its effect there is not measured.
+
+That change had a defect, which a review found. If a store's probes of a new epoch arrived but its complete reports did not, nothing
+was resent, the stall stood still, and the session stayed live for ever with its slices stranded. With no directive in flight, that had
+been possible before too. A live session now also expires after waiting a session timeout for its fence.

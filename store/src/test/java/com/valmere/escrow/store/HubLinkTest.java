@@ -4,15 +4,20 @@ import static com.valmere.escrow.store.StoreFixture.createBasket;
 import static com.valmere.escrow.store.StoreFixture.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases, epochs, gateways and reports. */
 class HubLinkTest {
+    private static final int SUMMARY_MARKER = 1_000_000;
+
     private final StoreFixture store = new StoreFixture();
     private final long milk = store.addItem("milk", 1_000);
     private final ScriptedShard shard = store.hubs.getShardOfKey(milk);
@@ -314,15 +321,22 @@ class HubLinkTest {
         store.simulator.runFor(15_000);
         for (NodeId member : StoreFixture.MEMBERS) {
             assertThat(listSummaryFiles(member)).hasSizeGreaterThan(4);
-            for (String path : areFilesDamaged ? listSummaryFiles(member) : List.<String>of()) {
-                SimulatedDisk disk = store.getHost(member).getDisk();
-                disk.flipBit(path, disk.getSizeBytes(path) * Byte.SIZE / 2);
+            SimulatedDisk disk = store.getHost(member).getDisk();
+            for (String path : listSummaryFiles(member)) {
+                markSummaryFile(disk, path);
+                if (areFilesDamaged) {
+                    disk.flipBit(path, disk.getSizeBytes(path) * Byte.SIZE / 2);
+                }
             }
         }
+        int rangeCount = listSummaryFiles(StoreFixture.MEMBERS.getFirst()).size() / store.hubs.shards.size();
 
         store.reconnectStore();
         store.simulator.runFor(2_000);
 
+        assertThat(shard.acceptedReports)
+                .filteredOn(report -> report.getCatalogSize() == SUMMARY_MARKER)
+                .hasSize(areFilesDamaged ? 0 : rangeCount);
         assertThat(items)
                 .allSatisfy(
                         item -> assertThat(store.getMergedTotals(item).spent).isEqualTo(3));
@@ -387,6 +401,21 @@ class HubLinkTest {
 
         assertThat(faulty.getMergedTotals(key).spent).isEqualTo(300);
         assertThat(faulty.getSlice("milk")).isEqualTo(700);
+    }
+
+    /** Sets a field that a partial report does not use, to distinguish the file from a new scan of its range. */
+    private static void markSummaryFile(SimulatedDisk disk, String path) throws IOException {
+        String[] names = path.split("/", -1);
+        try (DiskFile file = disk.openDirectory(names[0]).openFile(names[1])) {
+            ByteString summary =
+                    ByteString.copyFrom(DiskFiles.readAllBytes(file)).substring(Integer.BYTES);
+            ByteString marked = Report.parseFrom(summary).toBuilder()
+                    .setCatalogSize(SUMMARY_MARKER)
+                    .build()
+                    .toByteString();
+            file.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, Checksums.computeChecksum(marked)));
+            file.write(Integer.BYTES, marked.asReadOnlyByteBuffer());
+        }
     }
 
     private List<String> listSummaryFiles(NodeId member) {

@@ -58,7 +58,7 @@ class NettyEventLoopTest {
     }
 
     @Test
-    void runsALateTimerBeforeAPunctualOne() throws InterruptedException {
+    void runsALateTimerBeforeOneThatIsOnTime() throws InterruptedException {
         Runnable second = () -> events.add("second");
         testLoop.run(() -> {
             loop.schedule(0, () -> events.add("first"));

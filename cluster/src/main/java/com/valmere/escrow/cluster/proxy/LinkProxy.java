@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * and is answered once the file is in force. So the port accepts no input, and cuts survive a restart of the proxy.
  */
 public final class LinkProxy implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LinkProxy.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(LinkProxy.class);
     private static final int RELOAD_ACKNOWLEDGEMENT = 1;
     private static final int RELOAD_TIMEOUT_MS = 60_000;
     private static final int CORES_PER_THREAD = 4;
@@ -70,7 +70,7 @@ public final class LinkProxy implements AutoCloseable {
             applyConfig(ConfigFiles.readJson(configFile, ProxyConfig.class));
             request.getOutputStream().write(RELOAD_ACKNOWLEDGEMENT);
         } catch (IOException e) {
-            LOG.warn("cannot reload {}", configFile, e);
+            LOGGER.warn("cannot reload {}", configFile, e);
         }
     }
 

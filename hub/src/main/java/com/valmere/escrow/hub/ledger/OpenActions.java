@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The external actions that are in memory, where their state changes. An action is open from when its
- * {@link ActionBacklog} has room, until it is done and no open action of its page is pending; the page is then written
+ * {@link ActionBacklog} has capacity, until it is done and no open action of its page is pending; the page is then written
  * again.
  */
 final class OpenActions {
@@ -64,7 +64,7 @@ final class OpenActions {
         return openActions.tailMap(afterId).values().stream().filter(action -> action.getId() > afterId);
     }
 
-    /** Opens a new action, or leaves it at {@code index} of the record file until its backlog has room. */
+    /** Opens a new action, or leaves it at {@code index} of the record file until its backlog has capacity. */
     void addAction(ExternalAction action, long index) {
         ActionBacklog backlog = getBacklog(action);
         if (backlog.isFull() || backlog.unloadedCount > 0) {

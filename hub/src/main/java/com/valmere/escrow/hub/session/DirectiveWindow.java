@@ -81,7 +81,7 @@ final class DirectiveWindow {
 
     /**
      * Returns how long directives have been in flight without the store applying one, resends included. The time that
-     * a resend waits in the shard's queue is not the store's fault, and does not count.
+     * a resend waits in the shard's queue is not caused by the store, and does not count.
      */
     long getStallMs(long nowMs) {
         return earlierStallMs + getAcknowledgementWaitMs(nowMs);

@@ -30,10 +30,14 @@ final class SessionTimers {
     /** Gives the store a whole session timeout from now. */
     static void grantGracePeriod(StoreLink link, long nowMs) {
         link.silenceTimerStartMs = nowMs;
+        link.fenceWaitStartMs = nowMs;
         link.window.restartTimers(nowMs);
     }
 
     void checkSession(StoreLink link, SessionView session, long nowMs) {
+        if (!link.isAwaitingFence(session) || session.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {
+            link.fenceWaitStartMs = nowMs;
+        }
         if (link.hasSubmittedTimeout) {
             return;
         }
@@ -49,7 +53,7 @@ final class SessionTimers {
 
     private void checkSessionTimeout(StoreLink link, SessionView session, long nowMs) {
         long silenceMs = nowMs - link.silenceTimerStartMs;
-        long stallMs = link.window.getStallMs(nowMs);
+        long stallMs = Math.max(link.window.getStallMs(nowMs), nowMs - link.fenceWaitStartMs);
         if (Math.max(silenceMs, stallMs) >= context.timeouts().sessionTimeoutMs()) {
             LOGGER.info(
                     "Expiring epoch {} of store {}: no report for {} ms, no directive applied for {} ms",

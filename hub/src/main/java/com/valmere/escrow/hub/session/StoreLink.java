@@ -28,6 +28,7 @@ final class StoreLink {
 
     // Written by SessionTimers.
     long silenceTimerStartMs;
+    long fenceWaitStartMs;
     long partitionedEpoch = -1;
     long partitionedAtMs;
     boolean hasSubmittedTimeout;
@@ -44,6 +45,7 @@ final class StoreLink {
         this.window = window;
         this.lastReportAtMs = nowMs;
         this.silenceTimerStartMs = nowMs;
+        this.fenceWaitStartMs = nowMs;
         this.borrowDeadlineMs = nowMs;
     }
 
@@ -62,6 +64,11 @@ final class StoreLink {
         if (report.getBorrowsCount() > 0) {
             borrowDeadlineMs = nowMs + borrowTimeoutMs;
         }
+    }
+
+    /** Returns whether the store has begun an epoch of which the ledger has no complete report. It applies no directive. */
+    boolean isAwaitingFence(SessionView session) {
+        return routeEpoch > session.getEpoch();
     }
 
     @Nullable

@@ -57,11 +57,12 @@ class SessionTest {
         chain.healStore(store);
 
         // The store is topped up to its target, which is less than the share that the other store received in time.
+        long target = 30;
         assertThat(store.getSlice(key))
-                .isEqualTo(30)
+                .isEqualTo(target)
                 .isLessThan(chain.getStore(2).getSlice(key));
         assertThat(chain.getItem(key).getHeld())
-                .isEqualTo(30 + chain.getStore(2).getSlice(key));
+                .isEqualTo(target + chain.getStore(2).getSlice(key));
         assertThat(store.getSlice(lateKey)).isEqualTo(250);
         assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(500);
     }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * loop.
  */
 public final class HistoryUploader {
-    private static final Logger LOG = LoggerFactory.getLogger(HistoryUploader.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryUploader.class);
     private static final long ANNOUNCE_INTERVAL_MS = 1_000;
     /** A store with nothing new still announces, so that hubs restored from a backup fetch what they lost. */
     private static final long IDLE_ANNOUNCE_INTERVAL_MS = 10_000;
@@ -135,7 +135,7 @@ public final class HistoryUploader {
         if (block == null || block.isCompletedExceptionally()) {
             block = blocks.getBlock(afterPosition);
             block.exceptionally(failure -> {
-                LOG.warn("Cannot read the history after position {}: {}", afterPosition, failure.toString());
+                LOGGER.warn("Cannot read the history after position {}: {}", afterPosition, failure.toString());
                 return null;
             });
             blockByAfterPosition.putAndMoveToLast(afterPosition, block);

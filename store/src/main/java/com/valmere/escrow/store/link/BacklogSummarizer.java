@@ -87,11 +87,12 @@ public final class BacklogSummarizer {
                     isBuilding = false;
                     if (failure != null) {
                         LOGGER.warn("Cannot sum the backlog before the heal: {}", failure.toString());
-                    } else if (openSummaries.equals(reports)) {
+                    }
+                    // The summaries may have been discarded meanwhile.
+                    if (failure == null && openSummaries.equals(reports)) {
                         acceptSummaries(extended);
                     } else {
-                        // The summaries were discarded meanwhile.
-                        discardRange(extended.getFirst().getStartPosition());
+                        discardRange(reports.getFirst().getStartPosition());
                     }
                 });
     }

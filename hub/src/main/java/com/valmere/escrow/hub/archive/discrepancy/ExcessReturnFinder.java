@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Receives the reversals of this node's sales from all stores, and runs a {@link ReversalChecker} on them in the
@@ -25,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * new incarnation makes every {@link ReversalScanner} send its reversals again. Confined to the event loop.
  */
 public final class ExcessReturnFinder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ExcessReturnFinder.class);
+
     /** About 250,000 reversals. The larger a batch, the more of its originals share the decoding of a block. */
     static final long MAX_UNCHECKED_SIZE_BYTES = 128 << 20;
 
@@ -102,7 +106,10 @@ public final class ExcessReturnFinder {
         return Futures.awaitAll(backlogByStore.entrySet().stream()
                         .map(entry -> checks.submit(() -> checkStore(entry.getKey(), entry.getValue()))))
                 .thenApply(_ -> false)
-                .whenComplete((_, _) -> {
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOGGER.warn("Cannot check the reversals: {}", Futures.describeFailure(failure));
+                    }
                     if (index.isCorrupt() || excessReturns.hasCapacityForEvicted()) {
                         startIncarnation();
                     }

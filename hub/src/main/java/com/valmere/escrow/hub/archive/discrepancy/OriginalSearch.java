@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Searches the history of one store for many identities, and holds the results of one block at a time. Blocking. */
 final class OriginalSearch {
-    private static final Logger LOG = LoggerFactory.getLogger(OriginalSearch.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(OriginalSearch.class);
 
     interface BlockConsumer {
         void acceptOriginals(List<RecordedOperation> originals) throws IOException;
@@ -72,7 +72,7 @@ final class OriginalSearch {
             return new OperationScanner(storage).findOperations(List.of(extent), candidates);
         } catch (MalformedBlockException e) {
             // Its checksums are valid, so a retry would fail for ever.
-            LOG.warn("Treating the originals in {} as missing: {}", extent, e.getMessage());
+            LOGGER.warn("Treating the originals in {} as missing: {}", extent, e.getMessage());
             return List.of();
         }
     }

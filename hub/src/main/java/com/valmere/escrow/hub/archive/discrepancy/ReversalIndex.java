@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * checksum in memory, so neither a crash nor a restored directory can affect it. Blocking, for one thread at a time.
  */
 final class ReversalIndex {
-    private static final Logger LOG = LoggerFactory.getLogger(ReversalIndex.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReversalIndex.class);
     /** About one block of the archive. At 0.5% returns, a page has 160 reversals. */
     private static final int POSITIONS_PER_PAGE = 1 << 15;
     /** Bounds the memory of a lookup. It admits several reversals of every sale of a page. */
@@ -109,7 +109,7 @@ final class ReversalIndex {
             }
             return Reversals.parseFrom(content).getReversalsList();
         } catch (IOException e) {
-            LOG.warn("The reversal index will be rebuilt, because of {}: {}", page.getFileName(), e.getMessage());
+            LOGGER.warn("The reversal index will be rebuilt, because of {}: {}", page.getFileName(), e.getMessage());
             isCorrupt = true;
             throw e;
         }

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * repeated. Confined to the event loop.
  */
 public final class ReversalScanner {
-    private static final Logger LOG = LoggerFactory.getLogger(ReversalScanner.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReversalScanner.class);
     private static final long ROUND_INTERVAL_MS = 2_000;
     private static final int MAX_WAITING_FLUSH_COUNT = 64;
     private static final long SEND_TIMEOUT_MS = 5_000;
@@ -125,7 +125,7 @@ public final class ReversalScanner {
                             .ifPresent(reversals::add));
         } catch (MalformedBlockException e) {
             // Its checksums are valid, so no repair will come, and it must not hold up the other stores.
-            LOG.warn("Skipping the reversals of {}: {}", extent, e.getMessage());
+            LOGGER.warn("Skipping the reversals of {}: {}", extent, e.getMessage());
         }
     }
 

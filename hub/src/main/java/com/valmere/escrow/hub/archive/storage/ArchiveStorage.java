@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * each store's small blocks into its last file. Confined to the event loop, except where a method says otherwise.
  */
 public final class ArchiveStorage {
-    private static final Logger LOG = LoggerFactory.getLogger(ArchiveStorage.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveStorage.class);
     /** Small blocks of this total size start a compaction. At twice the size they are refused until it ends. */
     private static final long COMPACTION_THRESHOLD_BYTES = 48 << 20;
 
@@ -239,7 +239,8 @@ public final class ArchiveStorage {
             BlockHeader header = files.readHeader(history.getStore(), starts.lastLong());
             history.addFile(header.getAfterPosition(), header.getLastPosition());
         } catch (IOException e) {
-            LOG.warn("The last archive file of store {} will be fetched again: {}", history.getStore(), e.toString());
+            LOGGER.warn(
+                    "The last archive file of store {} will be fetched again: {}", history.getStore(), e.toString());
         }
     }
 
@@ -256,7 +257,7 @@ public final class ArchiveStorage {
         isCompacting = true;
         journal.rotateSegment().thenCompose(this::compactSegmentsBefore).whenComplete((_, failure) -> {
             if (failure != null) {
-                LOG.warn("Archive compaction failed and will be repeated: {}", failure.toString());
+                LOGGER.warn("Archive compaction failed and will be repeated: {}", failure.toString());
             }
             loop.schedule(failure == null ? 0 : COMPACTION_RETRY_DELAY_MS, () -> isCompacting = false);
         });
@@ -292,14 +293,14 @@ public final class ArchiveStorage {
                     return BlockMerger.merge(blocks, lastFile.afterPosition(), lastPosition);
                 }
             } catch (IOException e) {
-                LOG.warn("Compacting without the last file: {}", e.getMessage());
+                LOGGER.warn("Compacting without the last file: {}", e.getMessage());
             }
         }
         try {
             return BlockMerger.merge(tail, lastFile == null ? 0 : lastFile.lastPosition(), lastPosition);
         } catch (MalformedBlockException e) {
             // Ingest checks checksums only. One store's invalid block must not keep the shared journal from shrinking.
-            LOG.error("Storing blocks without compaction: {}", e.getMessage());
+            LOGGER.error("Storing blocks without compaction: {}", e.getMessage());
             return tail;
         }
     }

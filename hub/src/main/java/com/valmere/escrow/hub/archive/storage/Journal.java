@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <p>A segment is a concatenation of blocks. Confined to the event loop; writes run in the background, one at a time.
  */
 final class Journal {
-    private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);
     private static final String SUFFIX = ".journal";
     /** Bounds the fsync rate, which the Raft log on the same disk would otherwise pay for. */
     private static final long GROUP_COMMIT_DELAY_MS = 20;
@@ -124,7 +124,7 @@ final class Journal {
                 rest = rest.substring(block.getBytes().size());
             }
         } catch (MalformedBlockException e) {
-            LOG.warn("Ignoring the end of archive journal segment {}: {}", replayedSegment, e.getMessage());
+            LOGGER.warn("Ignoring the end of archive journal segment {}: {}", replayedSegment, e.getMessage());
         }
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * failure, the source's next announcement restarts the download. Confined to the event loop.
  */
 public final class Downloader {
-    private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Downloader.class);
     /** One block is written, one is received, and the source encodes the third. */
     private static final int PIPELINE_DEPTH = 3;
     /** Bounds the memory of a backlog at about a megabyte each. Stores are served round-robin, a block at a time. */
@@ -141,7 +141,7 @@ public final class Downloader {
 
         private void abandonTransfer(Stage stage, Throwable failure) {
             BlockTransfer transfer = stage.transfer();
-            LOG.debug("Fetching the history of store {} from {} failed", store, transfer.getSource(), failure);
+            LOGGER.debug("Fetching the history of store {} from {} failed", store, transfer.getSource(), failure);
             removeStagesFrom(stage);
             sources.removeSource(store, transfer.getSource());
             interrupted = transfer;
@@ -165,7 +165,7 @@ public final class Downloader {
             storage.append(block).whenComplete((_, failure) -> {
                 isWriting = false;
                 if (failure != null) {
-                    LOG.warn("Cannot store {}: {}", block, failure.toString());
+                    LOGGER.warn("Cannot store {}: {}", block, failure.toString());
                     removeStagesFrom(stage);
                     return;
                 }

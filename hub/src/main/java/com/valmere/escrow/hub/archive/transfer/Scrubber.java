@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * a peer or from the store. Confined to the event loop.
  */
 public final class Scrubber {
-    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
     /** At most 10 MB/s. */
     private static final long FILE_INTERVAL_MS = 100;
 
@@ -83,7 +83,7 @@ public final class Scrubber {
 
     private void addCorruptedFile(Extent file) {
         if (corruptedFiles.add(file)) {
-            LOG.warn("Repairing the corrupted archive file {}", file);
+            LOGGER.warn("Repairing the corrupted archive file {}", file);
             if (corruptedFiles.size() == 1) {
                 repairFirstFile();
             }
@@ -96,7 +96,7 @@ public final class Scrubber {
                 .thenCompose(blocks -> storage.repairFile(file, blocks))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
-                        LOG.debug("Repairing {} failed", file, failure);
+                        LOGGER.debug("Repairing {} failed", file, failure);
                         corruptedFiles.addLast(file);
                         loop.schedule(REPAIR_RETRY_DELAY_MS, this::repairFirstFile);
                         return;
