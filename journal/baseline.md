@@ -106,9 +106,16 @@ kill in two. The `peak` runs measure nodes that are still compiling.
 
 ## On a contended host
 
-`v0.1.0` against `214687c`, in three alternating rounds with `errors=0`. docs/performance.md has the command and the candidate's
-figures. The VM's cores waited for the host for 0, 356 and 72 s in the baseline's runs, and for 134, 509 and 33 s in the candidate's.
+`v0.1.0` against `214687c`, in three alternating rounds with `errors=0`. The command was `bench store --warmup-s 15 --duration-s 30
+--saturated-s 6`. The VM's cores waited for the host for 0, 356 and 72 s in the baseline's runs, and for 134, 509 and 33 s in the candidate's.
 Whether contention explains all of the third run's 45,977 sales/s was not determined.
+
+| `214687c` | Seed 340304935 | 127707870 | 570000202 |
+|---|---|---|---|
+| p50, p99 and p99.9 at 33/s, ms | 1.5, 4.5, 45 | 2.6, 9.3, 18 | 1.2, 4.2, 83 |
+| PostgreSQL's p99, ms | 3.6 | 8.5 | 3.8 |
+| Saturated, sales/s, and its p99, ms | 63,668; 10.6 | 29,250; 37.9 | 45,977; 18.9 |
+| That, over the best peer's | 8.1 | 4.8 | 5.9 |
 
 | `v0.1.0` | Seed 817158154 | 100757430 | 667185660 |
 |---|---|---|---|

@@ -115,7 +115,20 @@ every entry was promoted before it died. The cache now keeps 64 entries at most.
 | The leader's full collections, after the one that follows the warm-up | 3 | 0 |
 | A follower's | 3 | 1 |
 
-The one after the benchmark's fast warm-up remains, and still falls into the window at 33 sales/s.
+The one after the benchmark's fast warm-up remains, and can still fall into the window at 33 sales/s. In those two runs the p99.9 fell
+from 27 to 18 ms, and the leader's PSS at the end was higher, 118 MiB against 112.
+
+On a quiet VM, in alternating runs against `915b6ba`, the change is within the noise at 33 sales/s. The first series looked like a
+regression, so it was repeated with twice the window, and without the peers between the runs.
+
+| | `915b6ba` | After |
+|---|---|---|
+| 30 s, against `9b45fbd`: p99, ms | 3.1, 4.0, 2.7 | 5.2, 4.0, 4.7 |
+| Saturated for 6 s, sales/s | 72,932; 66,552; 66,536 | 60,983; 71,363; 67,986 |
+| 60 s, against `1493c61`: p99, ms | 3.6, 4.8, 3.5 | 2.9, 4.0, 3.4 |
+| The longest wait, ms | 80, 95, 53 | 10, 84, 54 |
+| PSS, MiB | 110, 113, 114 | 111, 111, 108 |
+| Saturated for 3 s, sales/s | 60,614; 49,558; 62,089 | 68,409; 61,926; 69,115 |
 
 **Shenandoah** would have no such pause. With a soft limit of 64 MiB, one run each on six busy cores, its pauses were below 1 ms. But
 the leader's PSS was 127 MiB in generational mode and 133 with the compact heuristics, against 106. The compact heuristics collected
