@@ -1,6 +1,5 @@
 package com.valmere.escrow.systemtests;
 
-import static com.valmere.escrow.systemtests.harness.Borrows.sellWithBorrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,8 +93,7 @@ class ArchiveTest {
 
         ApiResponse retry = till.getApi().sendRequest("POST", "/v1/sales", firstSale);
         assertThat(retry.getProblemCode()).isEqualTo("identity_expired");
-        JsonNode secondSale = sellWithBorrow(till, Map.of("lines", List.of(Till.createLine(sku, 893))))
-                .requireSuccess();
+        JsonNode secondSale = till.sellItem(sku, 893).requireSuccess();
         assertThat(secondSale.required("position").asLong()).isGreaterThan(firstPosition);
         assertThat(till.sellItem(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");
         chain.waitUntilMerged(1);

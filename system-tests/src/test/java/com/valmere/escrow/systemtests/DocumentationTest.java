@@ -1,6 +1,5 @@
 package com.valmere.escrow.systemtests;
 
-import static com.valmere.escrow.systemtests.harness.Borrows.borrowWholeStock;
 import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,7 +92,6 @@ class DocumentationTest {
     void thePythonSnippetVoidsASaleAndBooksFoundStock(TestChain chain) {
         String cheese = chain.createItem(500_000);
         String kettle = chain.createItem(3);
-        borrowWholeStock(chain.createTill(1), kettle, 3);
         String script = replaceAll(
                 CodeBlocks.readSection(TILL_GUIDE, "Python").getFirst(),
                 Map.of(

@@ -1,6 +1,5 @@
 package com.valmere.escrow.systemtests;
 
-import static com.valmere.escrow.systemtests.harness.Borrows.sellWithBorrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,14 +108,16 @@ class OperationModesTest {
         String cardCode = issueGiftCard(50);
         Till otherTill = chain.createTill(2);
 
-        assertThat(sellWithBorrow(otherTill, createPayment(POINTS + 1, cardCode, 50))
+        assertThat(otherTill
+                        .postOperation("/v1/sales", createPayment(POINTS + 1, cardCode, 50))
                         .getProblemCode())
                 .isEqualTo("insufficient_points");
-        assertThat(sellWithBorrow(otherTill, createPayment(POINTS, cardCode, 51))
+        assertThat(otherTill
+                        .postOperation("/v1/sales", createPayment(POINTS, cardCode, 51))
                         .getProblemCode())
                 .isEqualTo("insufficient_funds");
-        JsonNode payment =
-                sellWithBorrow(otherTill, createPayment(POINTS, cardCode, 50)).requireSuccess();
+        Map<String, Object> payment = otherTill.createBody(createPayment(POINTS, cardCode, 50));
+        otherTill.getApi().sendRequest("POST", "/v1/sales", payment).requireSuccess();
         assertThat(otherTill
                         .getApi()
                         .getJson("/v1/accounts/" + account)

@@ -1,6 +1,5 @@
 package com.valmere.escrow.systemtests;
 
-import static com.valmere.escrow.systemtests.harness.Borrows.borrowWholeStock;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -145,7 +144,12 @@ class RebalancingTest {
     /** Store 2 takes all the stock, reclaimed units included, and is cut off too. The limit allows no second reclaim. */
     private void sellThroughASecondCut(String sku) throws IOException {
         assertThat(hubs.getItem(sku).oversellLimit()).isEqualTo(SLICE);
-        borrowWholeStock(secondTill, sku, STOCK);
+        waitUntilAsserted(() -> {
+            secondTill
+                    .getApi()
+                    .sendRequest("POST", "/v1/prefetch", Map.of("lines", List.of(Till.createLine(sku, STOCK))));
+            assertThat(secondTill.getSlice(sku)).isEqualTo(STOCK);
+        });
         chain.partitionStore(2);
         secondTill.sellItem(sku, STOCK).requireSuccess();
         waitUntilReclaimable(2);

@@ -1,6 +1,5 @@
 package com.valmere.escrow.systemtests;
 
-import static com.valmere.escrow.systemtests.harness.Borrows.borrowWholeStock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,7 +92,6 @@ class TillIntegrationTest {
     @Test
     void javaClientKeepsOutcomesThroughAFailover() throws IOException {
         String sku = chain.createItem(5);
-        borrowWholeStock(chain.createTill(STORE), sku, 5);
         Request sale =
                 new Request(new Identity(till, 1), Sale.of(List.of(new Line(sku, 5))), "receipt-1", "2027-01-31");
         Identity shortSale = new Identity(till, 2);
@@ -122,15 +120,12 @@ class TillIntegrationTest {
     @Test
     void pythonExampleCompletesEachCheckout() throws IOException {
         String sku = chain.createItem(10);
-        borrowWholeStock(chain.createTill(STORE), sku, 10);
         String account = chain.createAccount(100, STORE);
 
         assertThat(runExample("--account", account, "--redeem", "40", "--decline-payment", sku + "=2")
                         .requireSuccess())
                 .isEqualTo("sale 1 accepted while connected\nvoid 2 accepted while connected\n");
         chain.waitUntilMerged(STORE);
-        // The void's units went to the pool.
-        borrowWholeStock(chain.createTill(STORE), sku, 10);
         assertThat(runExample("--book-found-stock", sku + "=12").requireSuccess())
                 .startsWith("insufficient_stock: " + sku + " has 10 of 12\n")
                 .endsWith("sale 5 accepted while connected\n");
