@@ -39,6 +39,9 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final LeadershipTransfer transfer;
     private final DoubleConsumer syncDurations;
     private final List<Runnable> leadershipListeners = new ArrayList<>();
+    /** The highest command format version of each member, in replica order; 0 if it has reported none. */
+    private final int[] maxFormatVersions = new int[NodeId.REPLICA_COUNT];
+
     private @Nullable Consensus consensus;
     private @Nullable NodeId leader;
     private volatile boolean isLeader;
@@ -48,6 +51,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     RaftReplica(NodeContext context, RaftSettings settings, StateMachine<R> stateMachine) throws IOException {
         this.context = context;
         this.settings = settings;
+        maxFormatVersions[context.id().replica() - 1] = stateMachine.getMaxFormatVersion();
         gate = new RejoinGate(context, settings, this);
         log = gate.getLog();
         commands = new CommandQueue<>(settings);
@@ -97,6 +101,20 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     @Override
     public boolean isReady() {
         return isReady;
+    }
+
+    @Override
+    public int getGroupFormatVersion() {
+        int groupVersion = Integer.MAX_VALUE;
+        for (int version : maxFormatVersions) {
+            groupVersion = Math.min(groupVersion, version);
+        }
+        return Math.max(groupVersion, 1);
+    }
+
+    @Override
+    public int getMaxFormatVersion() {
+        return maxFormatVersions[context.id().replica() - 1];
     }
 
     @Override
@@ -155,6 +173,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
         RaftEnvelope envelope = RaftEnvelope.parseFrom(payload);
+        maxFormatVersions[sender.replica() - 1] = envelope.getMaxFormatVersion();
         log.witnessNumber(sender, envelope.getRecordNumber());
         IoTask.runOrHalt(context.loop(), () -> gate.checkWitnessedNumber(sender, envelope.getWitnessedNumber()));
         if (consensus != null) {

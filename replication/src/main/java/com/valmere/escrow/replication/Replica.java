@@ -39,6 +39,13 @@ public interface Replica<R> {
     /** Returns whether this node has caught up and may vote. Thread-safe. */
     boolean isReady();
 
+    /**
+     * Returns the lowest {@link StateMachine#getMaxFormatVersion} of the three members, as last heard from each. A
+     * member not heard since this node started counts as 1, and only a leader hears both peers. The value can therefore
+     * decrease, so a state machine must itself remember the version that it has reached.
+     */
+    int getGroupFormatVersion();
+
     /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */
     void addLeadershipListener(Runnable listener);
 

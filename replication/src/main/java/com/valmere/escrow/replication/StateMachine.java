@@ -17,6 +17,11 @@ public interface StateMachine<R> {
     /** Applies a committed command. Commands that were batched into one Raft entry share its {@code index}. */
     R apply(long index, ByteString command);
 
+    /** Returns the highest command format version that {@link #apply} accepts. It is constant for a release. */
+    default int getMaxFormatVersion() {
+        return 1;
+    }
+
     /** Captures the current state in a few milliseconds at most. One snapshot is open at a time. */
     Snapshot captureSnapshot();
 

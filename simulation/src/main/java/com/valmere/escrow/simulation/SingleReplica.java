@@ -68,6 +68,11 @@ public final class SingleReplica<R> implements Replica<R> {
     }
 
     @Override
+    public int getGroupFormatVersion() {
+        return stateMachine.getMaxFormatVersion();
+    }
+
+    @Override
     public void addLeadershipListener(Runnable listener) {
         context.loop().execute(listener);
     }

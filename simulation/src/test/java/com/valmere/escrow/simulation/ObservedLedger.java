@@ -31,6 +31,11 @@ final class ObservedLedger<R> implements StateMachine<R> {
     }
 
     @Override
+    public int getMaxFormatVersion() {
+        return ledger.getMaxFormatVersion();
+    }
+
+    @Override
     public Snapshot captureSnapshot() {
         return ledger.captureSnapshot();
     }

@@ -47,9 +47,11 @@ public final class Consensus {
 
     private static final int SLOW_SYNC_FACTOR = 4;
 
-    /** The replica that runs the consensus. Only {@link #mayVote} is called from inside MicroRaft. */
+    /** The replica that runs the consensus. Only its first two methods are called from inside MicroRaft. */
     public interface Owner {
         boolean mayVote();
+
+        int getMaxFormatVersion();
 
         /** The commit index, the role or the leader may have changed. */
         void handleProgress() throws IOException;
@@ -298,6 +300,7 @@ public final class Consensus {
                 .setWitnessedNumber(log.getWitnessedNumber(recipient))
                 .setSyncTimeMs((int) logAdapter.getMaxSyncTimeMs())
                 .setIsRejoining(!owner.mayVote())
+                .setMaxFormatVersion(owner.getMaxFormatVersion())
                 .build();
         if (isReplicationMessage(envelope) || owner.mayVote()) {
             context.network().send(recipient, Channel.RAFT, envelope.toByteString());
