@@ -2,7 +2,9 @@ package com.valmere.escrow.replication;
 
 import com.valmere.escrow.replication.raft.Consensus;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ final class LeadershipTransfer {
     private final RaftSettings settings;
     private final Runnable onChange;
     private CompletableFuture<Void> attempt = CompletableFuture.completedFuture(null);
+    private Predicate<NodeId> isEligible = _ -> true;
     private boolean isElectionTriggered;
     private long nextSlowDiskTimeMs = Long.MIN_VALUE;
 
@@ -32,10 +35,11 @@ final class LeadershipTransfer {
         return !attempt.isDone();
     }
 
-    CompletableFuture<Void> start() {
+    CompletableFuture<Void> start(Predicate<NodeId> isEligible) {
         if (!isRunning()) {
             CompletableFuture<Void> started = new CompletableFuture<>();
             attempt = started;
+            this.isEligible = isEligible;
             isElectionTriggered = false;
             context.loop().schedule(2 * settings.leaderTimeoutMs(), () -> started.complete(null));
             started.thenRun(onChange);
@@ -49,12 +53,12 @@ final class LeadershipTransfer {
         if (nowMs >= nextSlowDiskTimeMs) {
             LOGGER.warn("{} hands leadership over, because its disk is much slower than a follower's", context.id());
             nextSlowDiskTimeMs = nowMs + SLOW_DISK_RETRY_INTERVAL_MS;
-            start();
+            start(_ -> true);
         }
     }
 
     void triggerElection(Consensus consensus) {
-        isElectionTriggered = isElectionTriggered || consensus.triggerElection();
+        isElectionTriggered = isElectionTriggered || consensus.triggerElection(isEligible);
     }
 
     void finish() {

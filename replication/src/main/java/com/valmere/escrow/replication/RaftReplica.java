@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,8 +124,8 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
-        return isLeader ? transfer.start() : CompletableFuture.completedFuture(null);
+    public CompletableFuture<Void> transferLeadership(Predicate<NodeId> isEligible) {
+        return isLeader ? transfer.start(isEligible) : CompletableFuture.completedFuture(null);
     }
 
     @Override

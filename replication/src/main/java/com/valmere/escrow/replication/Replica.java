@@ -3,6 +3,7 @@ package com.valmere.escrow.replication;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,12 @@ public interface Replica<R> {
     void addLeadershipListener(Runnable listener);
 
     /** Hands leadership to a follower. Completes normally after a bounded time, whatever the result. */
-    CompletableFuture<Void> transferLeadership();
+    default CompletableFuture<Void> transferLeadership() {
+        return transferLeadership(_ -> true);
+    }
+
+    /** Like {@link #transferLeadership()}, but only to a follower that {@code isEligible} accepts. */
+    CompletableFuture<Void> transferLeadership(Predicate<NodeId> isEligible);
 
     /**
      * Reports damage that a read outside the state machine's methods has found in one of its files. The node leaves the

@@ -9,6 +9,7 @@ import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * A group of one that always leads, and applies each command after a fixed commit time. It keeps no log, so its node
@@ -78,7 +79,7 @@ public final class SingleReplica<R> implements Replica<R> {
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
+    public CompletableFuture<Void> transferLeadership(Predicate<NodeId> isEligible) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,8 +135,8 @@ final class AppendSender {
     }
 
     /** Asks a follower that holds the whole log to start an election. Returns false if there is none. */
-    boolean triggerElection() {
-        Follower successor = findSuccessor();
+    boolean triggerElection(Predicate<NodeId> isEligible) {
+        Follower successor = findSuccessor(isEligible);
         if (successor != null) {
             Candidacy.Builder candidacy = Candidacy.newBuilder()
                     .setLastIndex(log.getLastIndex())
@@ -145,10 +146,11 @@ final class AppendSender {
         return successor != null;
     }
 
-    private @Nullable Follower findSuccessor() {
+    private @Nullable Follower findSuccessor(Predicate<NodeId> isEligible) {
         Follower successor = null;
         for (Follower follower : followers) {
             if (mayLead(follower)
+                    && isEligible.test(follower.id)
                     && follower.state.matchIndex() == log.getLastIndex()
                     && (successor == null || follower.lastResponseTimeMs > successor.lastResponseTimeMs)) {
                 successor = follower;

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,8 +182,8 @@ public final class Consensus {
     }
 
     /** Asks a follower that holds the leader's whole log to start an election. Returns false if there is none. */
-    public boolean triggerElection() {
-        return appendSender.triggerElection();
+    public boolean triggerElection(Predicate<NodeId> isEligible) {
+        return appendSender.triggerElection(isEligible);
     }
 
     /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
