@@ -49,7 +49,7 @@ public final class HubNode implements Node {
         DirectoryPublisher directory = DirectoryPublisher.start(context, ledger);
         this.replica = replicaFactory.startReplica(ledger);
 
-        CommandSubmitter submitter = new CommandSubmitter(context, replica);
+        CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
         SessionService sessions = new SessionService(context, ledger, replica, submitter);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
         LedgerServer server =

@@ -19,13 +19,28 @@ public final class KeySumsBuilder {
     static final int OVERDRAFT = 4;
     static final int UNSOLD = 5;
 
-    private static final int SUM_COUNT = 6;
+    /** Has no value, and keeps a sale's mask at one byte. The stock change is then {@code credited - spent}. */
+    static final int CARRIED = 6;
+
+    static final int STANDBY_CHANGE = 7;
+    /** Encoded as its difference from {@code credited - spent}. */
+    static final int STOCK_CHANGE = 8;
+
+    static final int FOUND = 9;
+    static final int UNCOUNTED_FOUND = 10;
+    static final int COUNTED = 11;
+    static final int COUNTED_STOCK = 12;
+    static final int DELIVERED = 13;
+    private static final int SUM_COUNT = 14;
+    private static final int FLAG_MASK = 1 << CARRIED | 1 << COUNTED | 1 << DELIVERED;
+    private static final int SIGNED_MASK = 1 << STANDBY_CHANGE | 1 << STOCK_CHANGE | 1 << COUNTED_STOCK;
     private static final long[] EMPTY_ROW = new long[SUM_COUNT];
     private static final int ABSENT = -1;
     private static final int BUFFER_SIZE_BYTES = 256;
 
     private final Long2IntOpenHashMap rowOffsetByKey = new Long2IntOpenHashMap();
     private final LongArrayList rows = new LongArrayList();
+    private final long[] encodedRow = new long[SUM_COUNT];
 
     public KeySumsBuilder() {
         rowOffsetByKey.defaultReturnValue(ABSENT);
@@ -59,15 +74,63 @@ public final class KeySumsBuilder {
         addQuantity(key, UNSOLD, quantity);
     }
 
+    public void addStandbyChange(long key, long quantity) {
+        addQuantity(key, STANDBY_CHANGE, quantity);
+    }
+
+    /** Also marks the item as carried. */
+    public void addStockChange(long key, long quantity) {
+        int rowOffset = getOrAddRow(key);
+        rows.set(rowOffset + CARRIED, 1);
+        addAt(rowOffset + STOCK_CHANGE, quantity);
+        if (rows.getLong(rowOffset + COUNTED) != 0) {
+            addAt(rowOffset + COUNTED_STOCK, quantity);
+        }
+    }
+
+    public void addFound(long key, long quantity) {
+        addQuantity(key, FOUND, quantity);
+        addQuantity(key, UNCOUNTED_FOUND, quantity);
+    }
+
+    /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */
+    public void addCount(long key, long stock) {
+        int rowOffset = getOrAddRow(key);
+        rows.set(rowOffset + CARRIED, 1);
+        rows.set(rowOffset + COUNTED, 1);
+        rows.set(rowOffset + COUNTED_STOCK, stock);
+        rows.set(rowOffset + UNCOUNTED_FOUND, 0);
+    }
+
+    public void markDelivered(long key) {
+        rows.set(getOrAddRow(key) + DELIVERED, 1);
+    }
+
+    /** Adds the sums of a later range. */
     public void addAll(KeySums sums) {
-        KeySumsReader.forEach(sums, sum -> {
-            addSpent(sum.key, sum.spent);
-            addCredited(sum.key, sum.credited);
-            addRetained(sum.key, sum.retained);
-            addReleased(sum.key, sum.released);
-            addOverdraft(sum.key, sum.overdraft);
-            addUnsold(sum.key, sum.unsold);
-        });
+        KeySumsReader.forEach(sums, this::addSum);
+    }
+
+    private void addSum(KeySum sum) {
+        int rowOffset = getOrAddRow(sum.key);
+        addAt(rowOffset + SPENT, sum.spent);
+        addAt(rowOffset + CREDITED, sum.credited);
+        addAt(rowOffset + RETAINED, sum.retained);
+        addAt(rowOffset + RELEASED, sum.released);
+        addAt(rowOffset + OVERDRAFT, sum.overdraft);
+        addAt(rowOffset + UNSOLD, sum.unsold);
+        addAt(rowOffset + STANDBY_CHANGE, sum.standbyChange);
+        if (sum.isCarried) {
+            addStockChange(sum.key, sum.stockChange);
+        }
+        if (sum.isCounted) {
+            addCount(sum.key, sum.countedStock);
+        }
+        if (sum.isDelivered) {
+            markDelivered(sum.key);
+        }
+        addAt(rowOffset + FOUND, sum.found);
+        addAt(rowOffset + UNCOUNTED_FOUND, sum.uncountedFound);
     }
 
     public KeySums build() {
@@ -97,22 +160,39 @@ public final class KeySumsBuilder {
     }
 
     private void writeSums(CodedOutputStream output, int rowOffset) throws IOException {
+        rows.getElements(rowOffset, encodedRow, 0, SUM_COUNT);
+        if (encodedRow[CARRIED] != 0) {
+            encodedRow[STOCK_CHANGE] -= encodedRow[CREDITED] - encodedRow[SPENT];
+        }
         int mask = 0;
         for (int sum = 0; sum < SUM_COUNT; sum++) {
-            mask |= rows.getLong(rowOffset + sum) == 0 ? 0 : 1 << sum;
+            mask |= encodedRow[sum] == 0 ? 0 : 1 << sum;
         }
         output.writeUInt32NoTag(mask);
-        for (; mask != 0; mask &= mask - 1) {
-            output.writeUInt64NoTag(rows.getLong(rowOffset + Integer.numberOfTrailingZeros(mask)));
+        for (mask &= ~FLAG_MASK; mask != 0; mask &= mask - 1) {
+            long value = encodedRow[Integer.numberOfTrailingZeros(mask)];
+            if ((Integer.lowestOneBit(mask) & SIGNED_MASK) == 0) {
+                output.writeUInt64NoTag(value);
+            } else {
+                output.writeSInt64NoTag(value);
+            }
         }
     }
 
     private void addQuantity(long key, int sum, long quantity) {
+        addAt(getOrAddRow(key) + sum, quantity);
+    }
+
+    private void addAt(int offset, long quantity) {
+        rows.set(offset, Math.addExact(rows.getLong(offset), quantity));
+    }
+
+    private int getOrAddRow(long key) {
         int rowOffset = rowOffsetByKey.putIfAbsent(key, rows.size());
         if (rowOffset == ABSENT) {
             rowOffset = rows.size();
             rows.addElements(rowOffset, EMPTY_ROW);
         }
-        rows.set(rowOffset + sum, Math.addExact(rows.getLong(rowOffset + sum), quantity));
+        return rowOffset;
     }
 }

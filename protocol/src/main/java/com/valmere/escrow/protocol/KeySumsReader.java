@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 public final class KeySumsReader {
     private static final int BATCH_SIZE = 64;
 
-    /** Eight varints of ten bytes. */
-    private static final int MAX_ROW_SIZE_BYTES = 80;
+    /** Thirteen varints of ten bytes. */
+    private static final int MAX_ROW_SIZE_BYTES = 130;
 
     private final CodedInputStream input;
     private long key;
@@ -71,9 +71,25 @@ public final class KeySumsReader {
         row.released = readSum(KeySumsBuilder.RELEASED);
         row.overdraft = readSum(KeySumsBuilder.OVERDRAFT);
         row.unsold = readSum(KeySumsBuilder.UNSOLD);
+        row.isCarried = hasBit(KeySumsBuilder.CARRIED);
+        row.standbyChange = readSignedSum(KeySumsBuilder.STANDBY_CHANGE);
+        row.stockChange = readSignedSum(KeySumsBuilder.STOCK_CHANGE) + (row.isCarried ? row.credited - row.spent : 0);
+        row.found = readSum(KeySumsBuilder.FOUND);
+        row.uncountedFound = readSum(KeySumsBuilder.UNCOUNTED_FOUND);
+        row.isCounted = hasBit(KeySumsBuilder.COUNTED);
+        row.countedStock = readSignedSum(KeySumsBuilder.COUNTED_STOCK);
+        row.isDelivered = hasBit(KeySumsBuilder.DELIVERED);
     }
 
     private long readSum(int bit) throws IOException {
-        return (mask & (1 << bit)) == 0 ? 0 : input.readUInt64();
+        return hasBit(bit) ? input.readUInt64() : 0;
+    }
+
+    private long readSignedSum(int bit) throws IOException {
+        return hasBit(bit) ? input.readSInt64() : 0;
+    }
+
+    private boolean hasBit(int bit) {
+        return (mask & (1 << bit)) != 0;
     }
 }

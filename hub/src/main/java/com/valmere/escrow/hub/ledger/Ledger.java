@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecordFileImage;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * randomness, and no I/O but its {@link RecordFile}. Confined to the node's event loop.
  */
 public final class Ledger implements StateMachine<CommandResult> {
-    public static final int COMMAND_FORMAT_VERSION = 1;
+
     public static final long TICK_INTERVAL_MS = 100;
 
     private final int shardNumber;
@@ -54,9 +55,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the ledger command at index " + index + " is malformed", e);
         }
-        if (command.getFormatVersion() != COMMAND_FORMAT_VERSION) {
+        if (command.getFormatVersion() < FormatVersion.V1 || command.getFormatVersion() > FormatVersion.CURRENT) {
             throw new IllegalStateException("the ledger command at index " + index + " has format version "
-                    + command.getFormatVersion() + ", expected " + COMMAND_FORMAT_VERSION);
+                    + command.getFormatVersion() + ", expected 1 to " + FormatVersion.CURRENT);
         }
         return apply(index, command);
     }
@@ -68,6 +69,16 @@ public final class Ledger implements StateMachine<CommandResult> {
             allowanceListener.onAllowancesReplaced();
         }
         return result;
+    }
+
+    @Override
+    public int getMaxFormatVersion() {
+        return FormatVersion.CURRENT;
+    }
+
+    /** Returns the highest version of an applied command. */
+    public int getFormatVersion() {
+        return shard.settings.getFormatVersion();
     }
 
     public QueryResult query(LedgerQuery query) {

@@ -69,7 +69,7 @@ final class LedgerQueries {
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
-            case KIND_NOT_SET -> {}
+            case LIST_STORE_STOCK, LIST_RECOUNTS, KIND_NOT_SET -> {}
         }
     }
 

@@ -3,9 +3,11 @@ package com.valmere.escrow.hub.ledger;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.ReclaimPolicy;
+import com.valmere.escrow.protocol.FormatVersion;
 
-/** The operator's settings, which are replicated state so that every replica decides alike. */
+/** The operator's settings and the format version, which are replicated state so that every replica decides alike. */
 final class Settings {
+    private static final long DEFAULT_FOUND_LIMIT = 12;
     private static final long DEFAULT_ROAMING_ALLOWANCE_CAP = 500;
     private static final long DEFAULT_STORE_MEMORY_LIMIT_BYTES = 256 << 20;
 
@@ -13,11 +15,27 @@ final class Settings {
             .setRoamingAllowanceCap(DEFAULT_ROAMING_ALLOWANCE_CAP)
             .setStoreMemoryLimitBytes(DEFAULT_STORE_MEMORY_LIMIT_BYTES)
             .setSendsCompensationNotices(false)
+            .setFoundLimit(DEFAULT_FOUND_LIMIT)
             .setReclaimPolicy(ReclaimPolicy.RECLAIM_POLICY_FULL)
             .build();
     private long allowanceCapToken;
     private long reclaimPolicyToken;
     private long storeMemoryLimitToken;
+    private long foundLimitToken;
+    private int formatVersion = FormatVersion.NONE;
+
+    int getFormatVersion() {
+        return formatVersion;
+    }
+
+    void raiseFormatVersion(int commandVersion) {
+        formatVersion = Math.max(formatVersion, commandVersion);
+    }
+
+    /** Returns whether the current command must have the effect that it has on a node of the first release. */
+    boolean isVersion1() {
+        return formatVersion == FormatVersion.V1;
+    }
 
     LedgerSettings getValues() {
         return values;
@@ -38,6 +56,10 @@ final class Settings {
             updated.setStoreMemoryLimitBytes(changes.getStoreMemoryLimitBytes());
             storeMemoryLimitToken = fencingToken;
         }
+        if (changes.hasFoundLimit() && fencingToken >= foundLimitToken && !isVersion1()) {
+            updated.setFoundLimit(changes.getFoundLimit());
+            foundLimitToken = fencingToken;
+        }
         if (changes.hasSendsCompensationNotices()) {
             updated.setSendsCompensationNotices(changes.getSendsCompensationNotices());
         }
@@ -46,6 +68,8 @@ final class Settings {
 
     void saveTo(LedgerImage.Builder image) {
         image.setSettings(values)
+                .setFormatVersion(formatVersion)
+                .setFoundLimitToken(foundLimitToken)
                 .setAllowanceCapToken(allowanceCapToken)
                 .setReclaimPolicyToken(reclaimPolicyToken)
                 .setStoreMemoryLimitToken(storeMemoryLimitToken);
@@ -56,6 +80,12 @@ final class Settings {
         storeMemoryLimitToken = image.getStoreMemoryLimitToken();
         allowanceCapToken = image.getAllowanceCapToken();
         reclaimPolicyToken = image.getReclaimPolicyToken();
+        foundLimitToken = image.getFoundLimitToken();
+        formatVersion = image.hasFormatVersion() ? image.getFormatVersion() : FormatVersion.V1;
+    }
+
+    long getFoundLimit() {
+        return values.getFoundLimit();
     }
 
     long getRoamingAllowanceCap() {

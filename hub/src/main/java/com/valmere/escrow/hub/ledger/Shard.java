@@ -64,6 +64,7 @@ final class Shard {
 
     CommandResult apply(long index, LedgerCommand command) {
         clock.advance(index, command.getTimeMs());
+        settings.raiseFormatVersion(command.getFormatVersion());
         CommandResult.Builder result = dispatchCommand(command);
         watchedKeys.reviewTouched(this::reviewKey);
         sessions.finishCommand();
@@ -107,7 +108,8 @@ final class Shard {
                 yield Results.ofOk();
             }
             // Skipping a newer release's command would make this replica diverge.
-            case KIND_NOT_SET -> throw new IllegalStateException("unknown ledger command; upgrade this node");
+            case IMPORT_STOCK, KIND_NOT_SET ->
+                throw new IllegalStateException("unknown ledger command; upgrade this node");
         };
     }
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.routing;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -22,13 +23,15 @@ import java.util.function.DoubleConsumer;
 public final class CommandSubmitter {
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
+    private final Ledger ledger;
     private final DoubleConsumer commitDurations;
     private final List<Runnable> commitListeners = new ArrayList<>();
     private final BulkQueue mergingQueue = new BulkQueue();
     private final BulkQueue stagingQueue = new BulkQueue();
     private boolean isNotificationScheduled;
 
-    public CommandSubmitter(NodeContext context, Replica<CommandResult> replica) {
+    public CommandSubmitter(NodeContext context, Replica<CommandResult> replica, Ledger ledger) {
+        this.ledger = ledger;
         this.loop = context.loop();
         this.replica = replica;
         this.commitDurations = context.metrics()
@@ -62,6 +65,11 @@ public final class CommandSubmitter {
         return result;
     }
 
+    /** Returns the version of the next command. */
+    public int getFormatVersion() {
+        return FormatVersion.choose(ledger.getFormatVersion(), replica.getGroupFormatVersion());
+    }
+
     private void admitBulkCommands() {
         mergingQueue.admitCommands(this::submitToLog);
         if (mergingQueue.isEmpty()) {
@@ -73,7 +81,7 @@ public final class CommandSubmitter {
         long startMs = loop.getMonotonicTimeMs();
         // Concatenated messages decode as one, which adds these fields without copying the command.
         LedgerCommand suffix = LedgerCommand.newBuilder()
-                .setFormatVersion(Ledger.COMMAND_FORMAT_VERSION)
+                .setFormatVersion(getFormatVersion())
                 .setTimeMs(loop.getWallTimeMs())
                 .build();
         return replica.submit(command.toByteString().concat(suffix.toByteString()))

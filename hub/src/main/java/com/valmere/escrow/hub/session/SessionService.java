@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.wire.ReportBatch;
 import com.valmere.escrow.hub.wire.RoutedReport;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
@@ -136,7 +137,10 @@ public final class SessionService {
     }
 
     private void submitTickIfNeeded() {
-        if (replica.isLeader() && !hasSubmittedTick && ledger.needsTick()) {
+        // An idle shard needs a command to record its upgrade, for which the stores wait.
+        boolean isUpgradeDue =
+                ledger.getFormatVersion() == FormatVersion.V1 && submitter.getFormatVersion() > FormatVersion.V1;
+        if (replica.isLeader() && !hasSubmittedTick && (ledger.needsTick() || isUpgradeDue)) {
             hasSubmittedTick = true;
             LedgerCommand tick = LedgerCommand.newBuilder()
                     .setTick(Tick.getDefaultInstance())

@@ -19,14 +19,14 @@ class LedgerFormatTest {
     private static final long ACCOUNT = Keys.ofAccount("42");
 
     @Test
-    void aVersion1CommandAppliesAndAnotherVersionHaltsTheNode() {
+    void aVersion1CommandAppliesAndAnUnknownVersionHaltsTheNode() {
         Ledger ledger = ModelChain.createLedger(0, new SimulatedDisk(0));
 
         ledger.apply(1, ByteString.fromHex("5a0208077801"));
 
         assertThat(ledger.getStores()).containsExactly(7);
-        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087802")))
-                .hasMessage("the ledger command at index 2 has format version 2, expected 1");
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087803")))
+                .hasMessage("the ledger command at index 2 has format version 3, expected 1 to 2");
     }
 
     @Test

@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Snapshot;
@@ -74,7 +75,7 @@ final class ModelChain {
 
     CommandResult apply(LedgerCommand.Builder builder) {
         index++;
-        LedgerCommand command = builder.setFormatVersion(Ledger.COMMAND_FORMAT_VERSION)
+        LedgerCommand command = builder.setFormatVersion(FormatVersion.CURRENT)
                 .setTimeMs(index * 10)
                 .build();
         followers.forEach(follower -> follower.apply(index, command.toByteString()));

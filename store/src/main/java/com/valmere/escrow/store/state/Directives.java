@@ -62,7 +62,7 @@ final class Directives {
             }
             case DECISION -> applyDecision(directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
-            case KIND_NOT_SET ->
+            case STANDBY_GRANT, PROMOTION, DEMOTION, RECORD_CORRECTIONS, FOUND_LIMITS, KIND_NOT_SET ->
                 throw new IllegalStateException("directive " + directive.getNumber() + " has no known kind");
         }
     }

@@ -1,0 +1,26 @@
+package com.valmere.escrow.protocol;
+
+/**
+ * The versions of commands and of the session protocol. A command has the effect that its own version defines, so a log
+ * that an earlier release wrote replays unchanged, and old and new nodes agree during an upgrade.
+ */
+public final class FormatVersion {
+    /** The version of a state machine that has applied no command. */
+    public static final int NONE = 0;
+    /** Has no stock records and no standby parts. */
+    public static final int V1 = 1;
+
+    public static final int CURRENT = 2;
+
+    private FormatVersion() {}
+
+    /**
+     * Returns the version for a leader's next command.
+     *
+     * @param stateVersion the highest version that the state machine has applied
+     * @param groupVersion the highest version that all three nodes can apply
+     */
+    public static int choose(int stateVersion, int groupVersion) {
+        return stateVersion == NONE ? CURRENT : Math.max(stateVersion, groupVersion);
+    }
+}
