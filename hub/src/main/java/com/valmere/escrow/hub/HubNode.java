@@ -55,6 +55,7 @@ public final class HubNode implements Node {
         LedgerServer server =
                 new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
+        RestoreMarker.recordIfPresent(context, replica, submitter, router);
         this.archive = ArchiveService.start(context, router, ledger::captureLedger);
 
         Gateway.start(context, leaders, router);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.hub.HubSettings;
+import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.replication.RaftReplicaFactory;
@@ -85,6 +86,7 @@ abstract class ChainFixture {
             host.replaceDisk(backups.get(node));
             if (node.role() == NodeId.Role.HUB) {
                 DirectoryReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
+                RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
             }
             RaftReplicaFactory.trustDisk(host.getDisk(), node);
         }

@@ -26,25 +26,26 @@ class GiftCardTest extends ChainFixture {
     }
 
     @Test
-    void namesTheCardThatAStoreOverdrewAfterItsForcedRetirement() {
-        Map<String, ?> payment = Map.of("lines", List.of(), "gift_card", Map.of("code", issueCard(), "amount", 500));
+    void aCardStaysWithAStoreThatWasRetiredByForceUntilItReconnects() {
+        String code = issueCard();
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
         callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
-        postOperation(1, "/v1/sales", payment);
-        postOperation(2, "/v1/sales", payment);
+        assertThat(payByCard(1, code, 300)).isEqualTo(201);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(payByCard(2, code, 300)).isEqualTo(409);
 
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
 
+        assertThat(payByCard(2, code, 201)).isEqualTo(409);
+        assertThat(payByCard(2, code, 200)).isEqualTo(201);
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
-                .singleElement()
-                .satisfies(compensation -> {
-                    assertThat(compensation.get("kind").asString()).isEqualTo("gift_card");
-                    assertThat(compensation.has("account")).isFalse();
-                    assertThat(compensation.get("quantity").asInt()).isEqualTo(500);
-                    assertThat(compensation.get("gift_card_id"))
-                            .isEqualTo(callHub("GET", "/v1/balances", null).findValue("gift_card_id"));
-                });
+                .isEmpty();
+    }
+
+    private int payByCard(int store, String code, int amount) {
+        Map<String, ?> payment = Map.of("lines", List.of(), "gift_card", Map.of("code", code, "amount", amount));
+        return client.awaitAnswer(createWrite(store, "/v1/sales", payment)).status();
     }
 
     private String issueCard() {

@@ -152,7 +152,7 @@ public final class SimulatedHost {
         return process;
     }
 
-    long getWallTimeMs() {
+    public long getWallTimeMs() {
         return Simulator.START_WALL_TIME_MS + simulator.getTimeMs() + wallClockOffsetMs;
     }
 

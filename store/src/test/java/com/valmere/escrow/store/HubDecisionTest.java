@@ -4,6 +4,7 @@ import static com.valmere.escrow.store.StoreFixture.createBasket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -199,6 +200,28 @@ class HubDecisionTest {
         store.hubs.isArchiving = true;
         store.simulator.runFor(10_000);
         assertThat(store.hubs.shards).allMatch(shard -> shard.mergedPosition == retirementPosition + 1);
+    }
+
+    @Test
+    void aRetirementWhoseReportWasLostIsMergedWhileATillKeepsSending() {
+        long milk = store.addItem("milk", 5);
+        store.simulator.getNetwork().cutOneWay((_, receiver) -> receiver.role() == NodeId.Role.HUB);
+        store.postOperation("/v1/sales", createBasket("milk", 1));
+        store.hubs.shards.forEach(shard -> store.hubs.pushDirectives(
+                shard, Directive.newBuilder().setRetirement(Retirement.getDefaultInstance())));
+        store.waitForMode("partitioned");
+
+        store.hubs.isArchiving = false;
+        store.simulator.getNetwork().healAll();
+        for (int i = 0; i < 100; i++) {
+            assertThat(store.postOperation("/v1/sales", createBasket("milk", 1)).getSummary())
+                    .isEqualTo("store_retired");
+            store.simulator.runFor(50);
+        }
+
+        KeySum totals = store.hubs.getShardOfKey(milk).getTotals(milk);
+        assertThat(totals.spent).isEqualTo(1);
+        assertThat(totals.released).isEqualTo(4);
     }
 
     /** The operator stops a store's nodes once its retirement is acknowledged, which may be during recovery. */

@@ -2,6 +2,7 @@ package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.runtime.NodeId;
@@ -44,6 +45,7 @@ public final class DataDirectories {
             if (config.id().role() == NodeId.Role.HUB) {
                 // Its allowances come from other nodes too, so they may be ahead of every restored Raft log.
                 DirectoryReplica.deleteFiles(disk, config.settings().shardCount());
+                RestoreMarker.write(disk, System.currentTimeMillis());
             }
             RaftReplicaFactory.trustDisk(disk, config.id());
         }

@@ -3,9 +3,13 @@ package com.valmere.escrow.hub.ledger;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.records.RecordTable;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.DuplicateIntent;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportAccounts;
+import com.valmere.escrow.hub.wire.IntentOrigin;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -19,8 +23,12 @@ final class Accounts {
     private final Grants grants;
     private final WatchedKeys watchedKeys;
     private final Records records;
+    private final Restores restores;
     private final LedgerClock clock;
     private final Settings settings;
+    /** By key. Kept only since a restore, because no key can be created twice without one. */
+    private final RecordTable<IntentOrigin> origins;
+
     private final BitSet parkedIndexes = new BitSet();
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
 
@@ -30,6 +38,7 @@ final class Accounts {
             Grants grants,
             WatchedKeys watchedKeys,
             Records records,
+            Restores restores,
             LedgerClock clock,
             Settings settings) {
         this.table = table;
@@ -37,6 +46,8 @@ final class Accounts {
         this.grants = grants;
         this.watchedKeys = watchedKeys;
         this.records = records;
+        this.restores = restores;
+        this.origins = new RecordTable<>(records.file, "origins", IntentOrigin.parser());
         this.clock = clock;
         this.settings = settings;
     }
@@ -95,7 +106,7 @@ final class Accounts {
         Decision.Result result;
         if (intent.getEpoch() != session.getEpoch()) {
             result = Decision.Result.RESULT_EXPIRED;
-        } else if (createIfAbsent(intent)) {
+        } else if (createIfAbsent(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;
             grants.refillSlice(table.get(intent.getKey()), session);
         } else {
@@ -108,13 +119,40 @@ final class Accounts {
                                 .setResult(result)));
     }
 
+    /**
+     * Applies an intent that the store's history shows as accepted. If a restored ledger has meanwhile accepted the same
+     * key from another store, both tills have their answer, so the duplicate is listed.
+     */
+    void replayIntent(Intent intent, Session session) {
+        long key = intent.getKey();
+        IntentOrigin origin = createIfAbsent(intent, session) ? null : origins.find(Long.toString(key));
+        if (origin == null || origin.getStore() == session.getStore()) {
+            return;
+        }
+        DuplicateIntent.Builder duplicate =
+                DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore());
+        if (Keys.isGiftCard(key)) {
+            // Both customers have paid.
+            addBalance(table.get(key), intent.getAmount());
+            watchedKeys.touchIfNeeded(table.get(key));
+            duplicate.setGiftCardId(table.getBalanceId(key)).setAmount(intent.getAmount());
+        }
+        records.addDiscrepancy(
+                LedgerDiscrepancy.newBuilder().setStore(session.getStore()).setDuplicateIntent(duplicate));
+    }
+
     /** Creates the intent's account or gift card, and returns false if it exists. */
-    boolean createIfAbsent(Intent intent) {
+    private boolean createIfAbsent(Intent intent, Session session) {
         Escrow existing = table.find(intent.getKey());
         if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
             return false;
         }
         addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        if (restores.hasRestore()) {
+            origins.put(
+                    Long.toString(intent.getKey()),
+                    IntentOrigin.newBuilder().setStore(session.getStore()).build());
+        }
         return true;
     }
 

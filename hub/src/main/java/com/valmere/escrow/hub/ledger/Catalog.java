@@ -122,7 +122,12 @@ final class Catalog {
             item.setFlag(Escrow.Flag.BLOCKED, isBlocked);
             hasEverBlocked = true;
             sessions.getGrantees().forEach(this::sendBlockedItems);
+            sessions.getAll().forEach(Session::missDirectiveIfPartitioned);
         }
+    }
+
+    List<Item> listBlockedItems() {
+        return blockedKeys.longStream().mapToObj(key -> (Item) table.get(key)).toList();
     }
 
     private void sendBlockedItems(Session session) {

@@ -14,28 +14,35 @@ import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated outbox. Every action is in the record file, and {@link OpenActions} has the current state of some. */
 final class ExternalActions {
     private final RecordIds ids;
     private final Sessions sessions;
+    private final Restores restores;
     private final LedgerClock clock;
     private final RecordList<ExternalAction> actions;
     private final RecordTable<Tick> chargedPositions;
     private final OpenActions openActions;
 
-    ExternalActions(RecordFile file, RecordIds ids, Sessions sessions, LedgerClock clock) {
+    ExternalActions(RecordFile file, RecordIds ids, Sessions sessions, Restores restores, LedgerClock clock) {
+        this.restores = restores;
         this.sessions = sessions;
         this.ids = ids;
         this.clock = clock;
         this.actions = new RecordList<>(file, "actions", ExternalAction.parser());
         this.chargedPositions = new RecordTable<>(file, "charges", Tick.parser());
-        this.openActions = new OpenActions(actions, ids);
+        this.openActions = new OpenActions(actions, ids, this::reviseBackedUpAction);
     }
 
     OpenActions getOpenActions() {
         return openActions;
+    }
+
+    long getNextId() {
+        return ids.getId(actions.getSize());
     }
 
     /** Returns whether {@code store} has handed over its supplier charge at {@code position}. */
@@ -54,8 +61,10 @@ final class ExternalActions {
                         .orElse(null);
     }
 
-    /** Returns up to {@code limit} actions that follow {@code afterId}, only those in {@code state} if it is given. */
-    List<ExternalAction> listActions(long afterId, @Nullable State state, int limit) {
+    /** Returns up to {@code limit} actions that follow {@code afterId}, and match each filter that is given. */
+    List<ExternalAction> listActions(long afterId, @Nullable State state, @Nullable Boolean isResolved, int limit) {
+        Predicate<ExternalAction> filter = action -> (state == null || getState(action) == state)
+                && (isResolved == null || action.getProgress().getIsResolved() == isResolved);
         // Memory has every action in this state before scanIndex.
         long scanIndex = state == null || state == State.STATE_DONE
                 ? 0
@@ -63,7 +72,7 @@ final class ExternalActions {
         List<ExternalAction> found = new ArrayList<>(openActions
                 .streamActionsAfter(afterId)
                 .takeWhile(action -> action.getId() < ids.getId(scanIndex))
-                .filter(action -> getState(action) == state)
+                .filter(filter)
                 .limit(limit)
                 .toList());
         for (long index = Math.max(scanIndex, ids.getIndexAfter(afterId));
@@ -71,7 +80,7 @@ final class ExternalActions {
             int count = Math.max(limit - found.size(), RecordList.PAGE_SIZE);
             actions.readRange(index, count).stream()
                     .map(openActions::getCurrentVersion)
-                    .filter(action -> state == null || getState(action) == state)
+                    .filter(filter)
                     .limit(limit - found.size())
                     .forEach(found::add);
             index += count;
@@ -80,9 +89,9 @@ final class ExternalActions {
     }
 
     void addAction(ExternalAction.Builder builder) {
-        ExternalAction action = builder.setId(ids.getId(actions.getSize()))
+        ExternalAction action = restores.reviseNewAction(builder.setId(getNextId())
                 .setRecordedAtMs(clock.getWallTimeMs())
-                .build();
+                .build());
         openActions.addAction(action, actions.getSize());
         actions.add(action);
         chargeStore(action, 1);
@@ -111,6 +120,18 @@ final class ExternalActions {
         chargeStore(updated, 1);
         openActions.replaceAction(action, updated);
         return Results.ofOk();
+    }
+
+    /** Applies a restore to the actions in memory. The others get it when they are loaded. */
+    void reviseBackedUpActions() {
+        openActions.reviseActions();
+    }
+
+    private ExternalAction reviseBackedUpAction(ExternalAction action) {
+        ExternalAction revised = restores.reviseBackedUpAction(action);
+        chargeStore(action, -1);
+        chargeStore(revised, 1);
+        return revised;
     }
 
     /** An unloaded action counts too, because it stays in memory if it fails. */

@@ -9,11 +9,13 @@ final class LedgerClock {
 
     private long ledgerIndex;
     private long wallTimeMs;
+    private long previousWallTimeMs;
     private long elapsedMs;
     private long tickCount;
 
     void advance(long index, long commandTimeMs) {
         elapsedMs += Math.clamp(commandTimeMs - wallTimeMs, 0, MAX_STEP_MS);
+        previousWallTimeMs = wallTimeMs;
         wallTimeMs = commandTimeMs;
         ledgerIndex = index;
     }
@@ -29,6 +31,11 @@ final class LedgerClock {
 
     long getWallTimeMs() {
         return wallTimeMs;
+    }
+
+    /** Returns the time of the command before the one that is being applied. */
+    long getPreviousWallTimeMs() {
+        return previousWallTimeMs;
     }
 
     /** Returns a time that never goes back, for ageing demand and peak balances. */

@@ -64,6 +64,8 @@ final class LedgerQueries {
             case LIST_STORE_SLICES -> listStoreSlices(query.getListStoreSlices());
             case LIST_COMPENSATIONS ->
                 result.addAllCompensations(getRecordPage(query.getListCompensations(), records.compensations));
+            case LIST_DISCREPANCIES ->
+                result.addAllDiscrepancies(getRecordPage(query.getListDiscrepancies(), records.discrepancies));
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries));
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
@@ -150,7 +152,10 @@ final class LedgerQueries {
     private void listActions(LedgerQuery query) {
         Page page = query.getListActions();
         List<ExternalAction> found = shard.records.actions.listActions(
-                page.getAfter(), query.hasActionState() ? query.getActionState() : null, page.getLimit() + 1);
+                page.getAfter(),
+                query.hasActionState() ? query.getActionState() : null,
+                query.hasActionIsResolved() ? query.getActionIsResolved() : null,
+                page.getLimit() + 1);
         List<ExternalAction> actions = truncateToPageSize(found.subList(0, Math.min(found.size(), page.getLimit())));
         result.addAllActions(actions);
         if (found.size() > actions.size() && !actions.isEmpty()) {
@@ -229,8 +234,7 @@ final class LedgerQueries {
                     .setStore(session.getStore())
                     .setHeld(item.getHeld(session))
                     .setMode(session.getMode())
-                    .setHasAppliedDirectives(
-                            session.getDirectives().getPending().isEmpty()));
+                    .setHasAppliedDirectives(session.hasAppliedDirectives()));
         }
     }
 

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenActions {
     private final RecordList<ExternalAction> actions;
     private final RecordIds ids;
+    private final UnaryOperator<ExternalAction> reviser;
     private final Long2ObjectSortedMap<ExternalAction> openActions = new Long2ObjectAVLTreeMap<>();
     private final Long2ObjectSortedMap<ExternalAction> pendingActions = new Long2ObjectAVLTreeMap<>();
     private final ActionBacklog chargeBacklog = new ActionBacklog();
@@ -26,9 +28,11 @@ final class OpenActions {
     private int inDoubtCount;
     private int unresolvedFailureCount;
 
-    OpenActions(RecordList<ExternalAction> actions, RecordIds ids) {
+    /** @param reviser brings an action up to date with a restore, which does not rewrite the record file */
+    OpenActions(RecordList<ExternalAction> actions, RecordIds ids, UnaryOperator<ExternalAction> reviser) {
         this.actions = actions;
         this.ids = ids;
+        this.reviser = reviser;
     }
 
     /** Returns a live view of the open pending actions, by id. */
@@ -67,7 +71,7 @@ final class OpenActions {
     /** Opens a new action, or leaves it at {@code index} of the record file until its backlog has capacity. */
     void addAction(ExternalAction action, long index) {
         ActionBacklog backlog = getBacklog(action);
-        if (backlog.isFull() || backlog.unloadedCount > 0) {
+        if (getState(action) == State.STATE_PENDING && (backlog.isFull() || backlog.unloadedCount > 0)) {
             backlog.addUnloaded(index);
         } else {
             putOpenAction(action);
@@ -79,6 +83,13 @@ final class OpenActions {
         putOpenAction(updated);
         loadActions(getBacklog(action));
         closeDoneActions((ids.getIndexAfter(action.getId()) - 1) / RecordList.PAGE_SIZE);
+    }
+
+    void reviseActions() {
+        for (ExternalAction action : List.copyOf(openActions.values())) {
+            countAction(action, -1);
+            putOpenAction(reviser.apply(action));
+        }
     }
 
     long getFirstUnloadedIndex() {
@@ -98,9 +109,10 @@ final class OpenActions {
             List<ExternalAction> next = actions.readRange(backlog.firstUnloadedIndex, RecordList.PAGE_SIZE);
             backlog.firstUnloadedIndex += next.size();
             for (ExternalAction action : next) {
-                if (getBacklog(action) == backlog) {
+                // An action that was created in doubt has been open from the start.
+                if (getBacklog(action) == backlog && getState(action) == State.STATE_PENDING) {
                     backlog.unloadedCount--;
-                    putOpenAction(action);
+                    putOpenAction(reviser.apply(action));
                 }
             }
         }

@@ -5,27 +5,36 @@ import com.valmere.escrow.hub.records.RecordList;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerImage;
 
-/** What the shard has decided, and keeps for ever: compensations, the feed, and the outbox of external actions. */
+/** What the shard has decided, and keeps for ever: compensations, discrepancies, the feed, and the outbox. */
 final class Records {
     final RecordFile file;
     final RecordIds ids;
     final RecordList<Compensation> compensations;
     final RecordList<FeedEntry> feedEntries;
+    final RecordList<LedgerDiscrepancy> discrepancies;
     final ExternalActions actions;
 
     private final LedgerClock clock;
     private final Settings settings;
 
-    Records(RecordFile file, RecordIds ids, Sessions sessions, LedgerClock clock, Settings settings) {
+    Records(
+            RecordFile file,
+            RecordIds ids,
+            Sessions sessions,
+            Restores restores,
+            LedgerClock clock,
+            Settings settings) {
         this.file = file;
         this.ids = ids;
         this.clock = clock;
         this.settings = settings;
         compensations = new RecordList<>(file, "compensations", Compensation.parser());
         feedEntries = new RecordList<>(file, "feed", FeedEntry.parser());
-        actions = new ExternalActions(file, ids, sessions, clock);
+        discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
+        actions = new ExternalActions(file, ids, sessions, restores, clock);
     }
 
     void addCompensation(Compensation.Builder builder) {
@@ -39,6 +48,10 @@ final class Records {
                     .setStore(compensation.getStore())
                     .setCompensationNotice(compensation));
         }
+    }
+
+    void addDiscrepancy(LedgerDiscrepancy.Builder discrepancy) {
+        discrepancies.add(discrepancy.setRecordedAtMs(clock.getWallTimeMs()).build());
     }
 
     void addFeedEntry(FeedEntry.Builder entry) {
@@ -61,6 +74,8 @@ final class Records {
         image.setRecordFile(file.captureImage())
                 .setCompensationPageCount(compensations.getPageCount())
                 .addAllCompensations(compensations.getTail())
+                .setDiscrepancyPageCount(discrepancies.getPageCount())
+                .addAllDiscrepancies(discrepancies.getTail())
                 .setFeedPageCount(feedEntries.getPageCount())
                 .addAllFeedEntries(feedEntries.getTail());
         actions.saveTo(image);
@@ -69,6 +84,7 @@ final class Records {
     void restoreFrom(LedgerImage image) {
         compensations.restore(image.getCompensationPageCount(), image.getCompensationsList());
         feedEntries.restore(image.getFeedPageCount(), image.getFeedEntriesList());
+        discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
         actions.restoreFrom(image);
     }
 }

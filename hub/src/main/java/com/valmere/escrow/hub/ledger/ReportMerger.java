@@ -85,7 +85,7 @@ record ReportMerger(
         if (!defect.isEmpty()) {
             return defect;
         }
-        finalReport.getIntentsList().forEach(accounts::createIfAbsent);
+        finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));
         session.stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
         for (Report report : reports) {

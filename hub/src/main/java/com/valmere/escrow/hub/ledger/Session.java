@@ -39,6 +39,7 @@ final class Session implements Holder {
     private boolean isReclaimable;
     private boolean isRetiring;
     private boolean isRetired;
+    private boolean hasMissedDirective;
     private int openClaimCount;
     private int accountSliceCount;
     private long chargedSizeBytes;
@@ -95,6 +96,16 @@ final class Session implements Holder {
     /** Makes the end of recovery wait for the directives issued so far. */
     void markFenceDirectives() {
         lastFenceDirective = directives.getLastNumber();
+        hasMissedDirective = false;
+    }
+
+    /** Records a block or a retirement that a partitioned store gets only with the fence of its next epoch. */
+    void missDirectiveIfPartitioned() {
+        hasMissedDirective |= !isLive() && !isRetired;
+    }
+
+    boolean hasAppliedDirectives() {
+        return !hasMissedDirective && directives.getPending().isEmpty();
     }
 
     /** Returns whether the mode changed. */
@@ -247,6 +258,7 @@ final class Session implements Holder {
                 .setCursorFingerprint(cursorFingerprint)
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
+                .setHasMissedDirective(hasMissedDirective)
                 .setAccountSliceCount(accountSliceCount)
                 .setChargedSizeBytes(chargedSizeBytes)
                 .setReservedSizeBytes(reservedSizeBytes)
@@ -269,6 +281,10 @@ final class Session implements Holder {
         cursorFingerprint = image.getCursorFingerprint();
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();
+        hasMissedDirective = image.getHasMissedDirective();
+        if (!image.hasHasMissedDirective()) {
+            missDirectiveIfPartitioned();
+        }
         accountSliceCount = image.getAccountSliceCount();
         chargedSizeBytes = image.getChargedSizeBytes();
         reservedSizeBytes = image.getReservedSizeBytes();

@@ -101,7 +101,7 @@ record SessionCommands(
         return Results.ofOk();
     }
 
-    CommandResult.Builder retireStore(RetireStore command) {
+    CommandResult.Builder retireStore(RetireStore command, boolean isVersion1) {
         Session session = sessions.find(command.getStore());
         if (session == null) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
@@ -114,7 +114,9 @@ record SessionCommands(
         }
         if (command.getIsForced() && !session.isRetired()) {
             expireSession(session);
-            dropSlices(session);
+            // The store may have spent a gift card, which unlike stock and points must never be overdrawn.
+            dropSlices(session, isVersion1);
+            session.missDirectiveIfPartitioned();
             session.finishRetirement();
         }
         return Results.ofOk();
@@ -137,7 +139,8 @@ record SessionCommands(
         session.getDirectives().restore(0, List.of());
         session.beginEpoch(epoch);
         expireSession(session);
-        dropSlices(session);
+        dropSlices(session, true);
+        session.missDirectiveIfPartitioned();
     }
 
     void expireSession(Session session) {
@@ -154,13 +157,16 @@ record SessionCommands(
         }
     }
 
-    private void dropSlices(Session session) {
+    private void dropSlices(Session session, boolean includesGiftCards) {
         for (int index = 0; index < table.getItemCount(); index++) {
             table.getItem(index).cancelInitialShare(session);
             dropSlice(session, table.getItem(index));
         }
         for (int index = 0; index < table.getBalanceCount(); index++) {
-            dropSlice(session, table.getBalance(index));
+            Escrow balance = table.getBalance(index);
+            if (includesGiftCards || balance.isAccount()) {
+                dropSlice(session, balance);
+            }
         }
     }
 

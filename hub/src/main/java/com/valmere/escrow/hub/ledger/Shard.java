@@ -6,6 +6,8 @@ import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.protocol.wire.Report;
 
 /** One shard's replicated state: its parts, and the order in which a command runs through them. */
 final class Shard {
@@ -13,6 +15,7 @@ final class Shard {
     final Settings settings = new Settings();
     final WorkCounts workCounts = new WorkCounts();
     final Sessions sessions = new Sessions(clock);
+    final Restores restores = new Restores(sessions, clock);
     final Checkpoints checkpoints = new Checkpoints();
     final EscrowTable table;
     final WatchedKeys watchedKeys;
@@ -28,17 +31,18 @@ final class Shard {
     private final Borrows borrows;
     private final Settlement settlement;
     private final Adjustments adjustments;
+    private final BlockedSales blockedSales;
     private final ItemCommands itemCommands;
     private final SessionCommands sessionCommands;
 
     Shard(int shard, int shardCount, RecordFile recordFile) {
         table = new EscrowTable(shard, shardCount);
         watchedKeys = new WatchedKeys(table);
-        records = new Records(recordFile, new RecordIds(shard, shardCount), sessions, clock, settings);
+        records = new Records(recordFile, new RecordIds(shard, shardCount), sessions, restores, clock, settings);
         AllocationPolicy policy = new AllocationPolicy(sessions, clock, shardCount);
         Grants grants = new Grants(sessions, policy, clock, settings, workCounts);
         catalog = new Catalog(table, sessions, grants, policy);
-        accounts = new Accounts(table, sessions, grants, watchedKeys, records, clock, settings);
+        accounts = new Accounts(table, sessions, grants, watchedKeys, records, restores, clock, settings);
         soldOutMarkers = new SoldOutMarkers(sessions, grants);
         borrows = new Borrows(sessions, grants, policy, soldOutMarkers, clock);
         settlement = new Settlement(table, sessions, grants, catalog, records);
@@ -58,6 +62,7 @@ final class Shard {
                 new StoreQuotas(table, settings),
                 clock,
                 workCounts);
+        blockedSales = new BlockedSales(sessions, catalog, records);
         divergences = new Divergences(sessions, clock);
         rebuilds = new Rebuilds(sessions, divergences, reportMerger, clock);
     }
@@ -79,12 +84,13 @@ final class Shard {
         return switch (command.getKindCase()) {
             case MERGE_REPORT -> {
                 divergences.recordDivergence(command.getMergeReport());
-                yield reportMerger.merge(command.getMergeReport());
+                yield mergeReport(command.getMergeReport());
             }
             case EXPIRE_SESSION -> sessionCommands.expireSession(command.getExpireSession());
             case ALLOW_RECLAIM -> sessionCommands.allowReclaim(command.getAllowReclaim());
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
-            case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore());
+            case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
+            case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
             case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
             case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
@@ -113,6 +119,23 @@ final class Shard {
         };
     }
 
+    private CommandResult.Builder mergeReport(Report report) {
+        CommandResult.Builder result = settings.isVersion1()
+                ? reportMerger.merge(report)
+                : blockedSales.observeMerge(report, reportMerger::merge);
+        restores.finishReplayIfLive(report.getStore());
+        return result;
+    }
+
+    private CommandResult.Builder recordRestore(RecordRestore command) {
+        if (!restores.isRecorded(command.getTrustedAtMs())) {
+            restores.recordRestore(records.actions.getNextId());
+            records.actions.reviseBackedUpActions();
+            sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);
+        }
+        return Results.ofOk();
+    }
+
     /** Advances everything that waits on a key, and returns whether the key must stay watched. */
     private boolean reviewKey(Escrow escrow) {
         long key = escrow.getKey();
@@ -138,6 +161,7 @@ final class Shard {
         settings.saveTo(image);
         workCounts.saveTo(image);
         sessions.saveTo(image);
+        restores.saveTo(image);
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
         records.saveTo(image);
@@ -157,6 +181,7 @@ final class Shard {
         settings.restoreFrom(image);
         workCounts.restoreFrom(image);
         sessions.restoreFrom(image);
+        restores.restoreFrom(image);
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);
         records.restoreFrom(image);

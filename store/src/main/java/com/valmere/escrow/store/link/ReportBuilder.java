@@ -30,15 +30,22 @@ final class ReportBuilder {
     private final List<Section> sections = new ArrayList<>();
     private final @Nullable Section[] sectionByShard;
     private long position = Long.MAX_VALUE;
+    private long completePosition;
     private @Nullable LogRecord lastRecord;
     private boolean isFull;
 
     ReportBuilder(int store, StoreState state, int maxKeyCount) {
         this.maxKeyCount = maxKeyCount;
         this.reader = state.getLog().createReader();
+        this.completePosition = reader.getEndPosition();
         this.effects = state.getEffects();
         this.homeShard = Keys.getHomeShard(store, state.getShardCount());
         this.sectionByShard = new Section[state.getShardCount()];
+    }
+
+    /** Treats {@code endPosition} as the end of the log. No later event may have an effect. */
+    void setCompletePosition(long endPosition) {
+        completePosition = endPosition;
     }
 
     /** Adds a report, whose range and contents this builder extends. */
@@ -56,7 +63,7 @@ final class ReportBuilder {
         List<Report.Builder> reports = new ArrayList<>();
         for (Section section : sections) {
             Report.Builder report = section.report();
-            if (position < reader.getEndPosition()) {
+            if (position < completePosition) {
                 report.setIsPartial(true).clearBorrows();
             }
             if (lastRecord != null && position > report.getEndPosition()) {

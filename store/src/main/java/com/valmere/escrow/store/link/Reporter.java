@@ -38,13 +38,9 @@ final class Reporter {
         boolean isDue;
         boolean isBuilding;
 
-        /** Whether a report, perhaps an earlier leader's, may have acknowledged the retirement. */
-        boolean isRetirementReported;
-
         Stream(int shard, Session session) {
             this.shard = shard;
             this.window = new ReportWindow(session.getMergedPosition());
-            this.isRetirementReported = session.isRetired();
         }
     }
 
@@ -57,6 +53,7 @@ final class Reporter {
     private final Borrows borrows;
     private final BacklogSummarizer summarizer;
     private final List<Stream> streams;
+    private final long initialPosition;
     private boolean isFlushScheduled;
     private long tickCount;
     private long archivedPosition;
@@ -70,6 +67,7 @@ final class Reporter {
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
         this.summarizer = resources.summarizer();
+        this.initialPosition = state.getLog().getPosition();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new Stream(shard, state.getSession(shard)))
                 .toList();
@@ -175,10 +173,10 @@ final class Reporter {
             }
         }
         buildInline(inline);
-        buildInBackground(regular, state.getLog().getPosition());
+        buildInBackground(regular, getReportablePosition());
         // Waiting for the other shards' replies lets one scan of a backlog serve them all.
         if (isBacklogReady || isTick) {
-            buildInBackground(backlog, state.getLog().getPosition());
+            buildInBackground(backlog, getReportablePosition());
         }
     }
 
@@ -213,24 +211,31 @@ final class Reporter {
     }
 
     private boolean isReady(Stream stream) {
-        return stream.isDue
-                && !stream.isBuilding
-                && stream.window.isOpen()
-                && getBacklog(stream) >= 0
-                && !isWaitingForArchive(stream);
+        return stream.isDue && !stream.isBuilding && stream.window.isOpen() && getBacklog(stream) >= 0;
     }
 
     /**
-     * A retired store still logs refusals, and may be stopped for good at any time. An audit waits for the history of
-     * every merged position, so such a store reports only what is archived.
+     * Returns where a complete report ends: at the end of the log, unless the store is retired. Such a store logs only
+     * refusals, and may be stopped permanently at any time. An audit waits for the history of every merged position, so
+     * beyond its retirement it reports only what is archived.
      */
-    private boolean isWaitingForArchive(Stream stream) {
-        return stream.isRetirementReported && archivedPosition < state.getLog().getPosition();
+    private long getReportablePosition() {
+        long logPosition = state.getLog().getPosition();
+        long position = archivedPosition;
+        for (Stream stream : streams) {
+            Session session = state.getSession(stream.shard);
+            if (!session.isRetired()) {
+                return logPosition;
+            }
+            long retirementPosition = session.getRetirementPosition().orElse(initialPosition);
+            position = Math.max(position, Math.max(retirementPosition, stream.window.getNextStartPosition()));
+        }
+        return Math.min(position, logPosition);
     }
 
     /** Negative if the shard has merged more than this node has logged, which happens to a deposed leader. */
     private long getBacklog(Stream stream) {
-        return state.getLog().getPosition() - stream.window.getNextStartPosition();
+        return getReportablePosition() - stream.window.getNextStartPosition();
     }
 
     private void buildInline(List<Stream> dueStreams) {
@@ -238,7 +243,7 @@ final class Reporter {
             return;
         }
         try {
-            sendReports(createBuilder(dueStreams).buildReports(state.getLog().getPosition()));
+            sendReports(createBuilder(dueStreams).buildReports(getReportablePosition()));
         } catch (IOException | CorruptStateException e) {
             LOGGER.error("cannot read the event log for a report", e);
         }
@@ -271,6 +276,7 @@ final class Reporter {
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
     private ReportBuilder createBuilder(List<Stream> dueStreams) {
         ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
+        builder.setCompletePosition(getReportablePosition());
         for (Stream stream : dueStreams) {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)
@@ -279,7 +285,6 @@ final class Reporter {
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard));
-                stream.isRetirementReported = session.isRetired();
             }
             builder.addReport(report);
             stream.isDue = false;

@@ -125,8 +125,8 @@ final class Directives {
                 .filter(key -> state.getShard(key) == shard)
                 .forEach(key -> recall.addKeys(key).addQuantities(0));
         applyRecall(recall.build());
-        session.markRetired();
         // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
         state.releaseCharges();
+        session.markRetired(state.getLog().getPosition());
     }
 }

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +33,7 @@ public final class Session {
     private long appliedDirective;
     private long mergedPosition;
     private boolean isRetired;
+    private OptionalLong retirementPosition;
 
     Session(SessionSnapshot snapshot) {
         this.mode = ModeCodec.decodeMode(snapshot.getMode());
@@ -43,6 +45,9 @@ public final class Session {
         this.soldOutKeys = new LongOpenHashSet(snapshot.getSoldOutKeysList());
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
         this.isRetired = snapshot.getIsRetired();
+        this.retirementPosition = snapshot.hasRetirementPosition()
+                ? OptionalLong.of(snapshot.getRetirementPosition())
+                : OptionalLong.empty();
     }
 
     public Mode getMode() {
@@ -77,6 +82,11 @@ public final class Session {
 
     public boolean isRetired() {
         return isRetired;
+    }
+
+    /** Returns the position after which no event changes a balance of this shard. Version 1 did not record it. */
+    public OptionalLong getRetirementPosition() {
+        return retirementPosition;
     }
 
     /** Returns whether a borrow of {@code key} could succeed. */
@@ -123,23 +133,27 @@ public final class Session {
         partitionPosition = seed.getPosition();
     }
 
-    void markRetired() {
+    /** Every epoch repeats the directive, so only the first call counts. */
+    void markRetired(long position) {
+        if (retirementPosition.isEmpty()) {
+            retirementPosition = OptionalLong.of(position);
+        }
         isRetired = true;
     }
 
     Supplier<SessionSnapshot> captureSnapshot() {
         LongSet soldOut = soldOutKeys.clone();
         LongSet blocked = blockedKeys.clone();
-        SessionSnapshot scalars = SessionSnapshot.newBuilder()
+        SessionSnapshot.Builder scalars = SessionSnapshot.newBuilder()
                 .setMode(ModeCodec.encodeMode(mode))
                 .setEpoch(epoch)
                 .setEpochStartPosition(epochStartPosition)
                 .setPartitionPosition(partitionPosition)
                 .setAppliedDirective(appliedDirective)
                 .setMergedPosition(mergedPosition)
-                .setIsRetired(isRetired)
-                .build();
-        return () -> scalars.toBuilder()
+                .setIsRetired(isRetired);
+        retirementPosition.ifPresent(scalars::setRetirementPosition);
+        return () -> scalars.clone()
                 .addAllSoldOutKeys(soldOut)
                 .addAllBlockedKeys(blocked)
                 .build();

@@ -1,7 +1,10 @@
 package com.valmere.escrow.hub.archive.discrepancy;
 
 import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.BlockedItemSales;
+import com.valmere.escrow.hub.wire.DuplicateIntent;
 import com.valmere.escrow.hub.wire.ExcessReturn;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.hub.wire.StoreDivergence;
@@ -20,6 +23,45 @@ import java.util.stream.IntStream;
 
 /** The elements of {@code GET /v1/discrepancies}. */
 sealed interface Discrepancy {
+    static Discrepancy ofLedgerRecord(LedgerDiscrepancy record) {
+        int store = record.getStore();
+        String recordedAt = Instant.ofEpochMilli(record.getRecordedAtMs()).toString();
+        if (record.hasBlockedItemSales()) {
+            BlockedItemSales sales = record.getBlockedItemSales();
+            return new BlockedItemSold(
+                    "blocked_item_sold",
+                    store,
+                    sales.getSku(),
+                    sales.getQuantity(),
+                    sales.getAfterPosition(),
+                    sales.getLastPosition(),
+                    recordedAt);
+        }
+        DuplicateIntent intent = record.getDuplicateIntent();
+        List<Integer> stores = List.of(store, intent.getOtherStore());
+        return Keys.isGiftCard(intent.getKey())
+                ? new DuplicateGiftCard(
+                        "duplicate_gift_card",
+                        Long.toString(intent.getGiftCardId()),
+                        intent.getAmount(),
+                        stores,
+                        recordedAt)
+                : new DuplicateSignup("duplicate_signup", Keys.formatAccount(intent.getKey()), stores, recordedAt);
+    }
+
+    /** What a store that was cut off sold of a blocked item, in this range of positions. */
+    record BlockedItemSold(
+            String kind, int store, String sku, long quantity, long afterPosition, long lastPosition, String recordedAt)
+            implements Discrepancy {}
+
+    /** Of {@code stores}, the first signed the account up before a restore of the hubs, and the second after it. */
+    record DuplicateSignup(String kind, String account, List<Integer> stores, String recordedAt)
+            implements Discrepancy {}
+
+    /** Like {@link DuplicateSignup}. The card has both opening balances, of which {@code amount} is the first. */
+    record DuplicateGiftCard(String kind, String giftCardId, long amount, List<Integer> stores, String recordedAt)
+            implements Discrepancy {}
+
     record ParkedPoints(String kind, String account, long points) implements Discrepancy {
         static ParkedPoints of(BalanceView balance) {
             return new ParkedPoints("parked_points", Keys.formatAccount(balance.getKey()), balance.getBalance());

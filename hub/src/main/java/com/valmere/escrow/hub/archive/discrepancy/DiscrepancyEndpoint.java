@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.wire.ExcessReturn;
 import com.valmere.escrow.hub.wire.ExcessReturnQuery;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.RebuildsImage;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/discrepancies}: the gaps in stores' histories, then each shard's excess returns, then each
- * shard's parked points. A cursor is the index of such a section, and a position in it.
+ * shard's parked points, then each shard's {@link LedgerDiscrepancy} records. A cursor is the index of such a section, and a position in it.
  */
 public final class DiscrepancyEndpoint {
     private static final Pattern CURSOR = Pattern.compile("(?:(\\d{1,3})-(\\d{1,19})|0)");
@@ -87,7 +88,7 @@ public final class DiscrepancyEndpoint {
         }
 
         CompletableFuture<DiscrepancyPage> readFrom(int section, long after) {
-            boolean hasMore = section <= 2 * shardCount;
+            boolean hasMore = section <= 3 * shardCount;
             if (!hasMore || elements.size() == limit) {
                 return CompletableFuture.completedFuture(
                         new DiscrepancyPage(elements, hasMore ? section + "-" + after : null));
@@ -102,9 +103,24 @@ public final class DiscrepancyEndpoint {
             if (section == 0) {
                 return readGaps(after, count);
             }
-            return section <= shardCount
-                    ? readExcessReturns(section, after, Math.min(count, MAX_EXCESS_RETURN_PAGE_SIZE))
-                    : readParkedPoints(section - shardCount, after, count);
+            int shard = (section - 1) % shardCount + 1;
+            return switch ((section - 1) / shardCount) {
+                case 0 -> readExcessReturns(shard, after, Math.min(count, MAX_EXCESS_RETURN_PAGE_SIZE));
+                case 1 -> readParkedPoints(shard, after, count);
+                default -> readLedgerRecords(shard, after, count);
+            };
+        }
+
+        private CompletableFuture<SectionPage> readLedgerRecords(int shard, long after, int count) {
+            LedgerQuery query = LedgerQuery.newBuilder()
+                    .setListDiscrepancies(Page.newBuilder().setAfter(after).setLimit(count))
+                    .build();
+            return ledger.query(shard, query, allowsStale)
+                    .thenApply(result -> new SectionPage(
+                            result.getDiscrepanciesList().stream()
+                                    .map(Discrepancy::ofLedgerRecord)
+                                    .toList(),
+                            result.hasNext() ? result.getNext() : null));
         }
 
         private CompletableFuture<SectionPage> readGaps(long after, int count) {

@@ -1,0 +1,138 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.hub.wire.ActionProgress;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.RestoreImage;
+import com.valmere.escrow.hub.wire.SessionEpoch;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Remembers the shard's latest restore from a backup, and decides which external actions the <em>lost ledger</em>, the
+ * one that ran from the backup until the loss, may have sent.
+ *
+ * <p>A restore expires every session. A store is <em>replaying</em> until its next epoch begins: what the shard merges
+ * of it until then, the lost ledger may have merged too. A store releases its queued charges only after that epoch's
+ * first report, so those of the outage are not affected.
+ */
+final class Restores {
+    private static final String DETAIL = "the hubs were restored from a backup, and may have sent it before";
+
+    private final Sessions sessions;
+    private final LedgerClock clock;
+
+    /** The first epoch since the restore of each store that no longer replays. */
+    private final SortedMap<Integer, Long> firstEpochByStore = new TreeMap<>();
+
+    private long recordedAtMs;
+    private long backupTimeMs;
+    private long endActionId;
+
+    Restores(Sessions sessions, LedgerClock clock) {
+        this.sessions = sessions;
+        this.clock = clock;
+    }
+
+    boolean hasRestore() {
+        return recordedAtMs != 0;
+    }
+
+    /** Every trusted node reports the same restore. A record from the future shows a wrong clock, and covers nothing. */
+    boolean isRecorded(long trustedAtMs) {
+        return hasRestore() && trustedAtMs <= recordedAtMs && recordedAtMs <= clock.getWallTimeMs();
+    }
+
+    /** The current command must be the first since the backup, whose actions have ids below {@code nextActionId}. */
+    void recordRestore(long nextActionId) {
+        // A store that still replays an earlier restore has charges from as early as that backup.
+        if (sessions.getAll().stream().noneMatch(session -> !session.isRetired() && isReplaying(session.getStore()))) {
+            backupTimeMs = clock.getPreviousWallTimeMs();
+        }
+        recordedAtMs = clock.getWallTimeMs();
+        endActionId = nextActionId;
+        firstEpochByStore.clear();
+    }
+
+    void finishReplayIfLive(int store) {
+        Session session = sessions.find(store);
+        if (session != null && session.isLive() && isReplaying(store)) {
+            firstEpochByStore.put(store, session.getEpoch());
+        }
+    }
+
+    /** Returns a new {@code action} with what the lost ledger may have done, if it can have had the same one. */
+    ExternalAction reviseNewAction(ExternalAction action) {
+        if (action.hasSupplierCharge()) {
+            return isReplaying(action.getStore()) && !action.getSupplierCharge().getIsQueued()
+                    ? action.toBuilder()
+                            .setProgress(openLostAttempt(action.getProgress()))
+                            .build()
+                    : action;
+        }
+        // The lost ledger's notice of the same overrun had another idempotency key, so no receiver can deduplicate it.
+        long firstEpoch = firstEpochByStore.getOrDefault(action.getStore(), Long.MAX_VALUE);
+        return hasRestore() && action.getCompensationNotice().getEpoch() <= firstEpoch
+                ? action.toBuilder()
+                        .setProgress(markInDoubt(action.getProgress()))
+                        .build()
+                : action;
+    }
+
+    /** Returns {@code action} with what the lost ledger may have done to it, if it is unfinished in the backup. */
+    ExternalAction reviseBackedUpAction(ExternalAction action) {
+        ActionProgress progress = action.getProgress();
+        boolean isPending = progress.getState() == State.STATE_PENDING;
+        // An operator may have retried a failed action.
+        boolean isFailed = progress.getState() == State.STATE_FAILED && !progress.getIsResolved();
+        if (action.getId() >= endActionId || !(isPending || isFailed)) {
+            return action;
+        }
+        return action.toBuilder()
+                .setRevision(action.getRevision() + 1)
+                .setProgress(isPending ? openLostAttempt(progress) : markInDoubt(progress))
+                .build();
+    }
+
+    /** Dates the attempt at the backup, so the outbox repeats it only if the receiver remembers keys for that long. */
+    private ActionProgress openLostAttempt(ActionProgress progress) {
+        return progress.getIsAttemptOpen()
+                ? progress
+                : progress.toBuilder()
+                        .setIsAttemptOpen(true)
+                        .setFirstAttemptAtMs(backupTimeMs)
+                        .setDetail(DETAIL)
+                        .build();
+    }
+
+    private static ActionProgress markInDoubt(ActionProgress progress) {
+        return progress.toBuilder()
+                .setState(State.STATE_IN_DOUBT)
+                .setDetail(DETAIL)
+                .build();
+    }
+
+    private boolean isReplaying(int store) {
+        return hasRestore() && !firstEpochByStore.containsKey(store);
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        if (hasRestore()) {
+            RestoreImage.Builder restore = image.getRestoreBuilder()
+                    .setRecordedAtMs(recordedAtMs)
+                    .setBackupTimeMs(backupTimeMs)
+                    .setEndActionId(endActionId);
+            firstEpochByStore.forEach((store, epoch) -> restore.addFirstEpochs(
+                    SessionEpoch.newBuilder().setStore(store).setEpoch(epoch)));
+        }
+    }
+
+    void restoreFrom(LedgerImage image) {
+        RestoreImage restore = image.getRestore();
+        recordedAtMs = restore.getRecordedAtMs();
+        backupTimeMs = restore.getBackupTimeMs();
+        endActionId = restore.getEndActionId();
+        restore.getFirstEpochsList().forEach(first -> firstEpochByStore.put(first.getStore(), first.getEpoch()));
+    }
+}
