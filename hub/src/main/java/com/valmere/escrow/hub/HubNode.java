@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.routing.LedgerServer;
 import com.valmere.escrow.hub.routing.ShardLeaders;
 import com.valmere.escrow.hub.session.Gateway;
+import com.valmere.escrow.hub.session.LinkChecks;
 import com.valmere.escrow.hub.session.SessionService;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.replication.Replica;
@@ -59,6 +60,7 @@ public final class HubNode implements Node {
         this.archive = ArchiveService.start(context, router, ledger::captureLedger);
 
         Gateway.start(context, leaders, router);
+        LinkChecks.serveRequests(context, replica);
         Outbox.start(context, ledger, replica, submitter, settings);
         new LedgerMetrics(context.metrics(), ledger).registerGauges();
     }

@@ -14,6 +14,12 @@ public enum Channel {
     FORWARD(4, Scope.GROUP, false),
     /** Reports and replies, between a store and its gateway. */
     SESSION(5, Scope.STORE_AND_HUB, false),
+    /** Replies with many directives, from a gateway to a store. The replies that renew a lease overtake them. */
+    SESSION_BULK(80, Scope.STORE_AND_HUB, true),
+    /** Checks whether a store node reaches the hubs. */
+    UPLINK(81, Scope.ANY, false),
+    /** Reads the hubs' wall clock. */
+    CLOCK(82, Scope.ANY, false),
     /** Balance reads, from a store to its gateway. */
     BALANCE(6, Scope.STORE_AND_HUB, false),
     /** Reports, from a gateway to a shard leader. */

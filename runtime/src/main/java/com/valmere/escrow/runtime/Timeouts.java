@@ -12,4 +12,9 @@ package com.valmere.escrow.runtime;
 public record Timeouts(
         long reportIntervalMs, long leaseMs, long sessionTimeoutMs, long reclaimDelayMs, long borrowTimeoutMs) {
     public static final Timeouts DEFAULT = new Timeouts(500, 3_000, 5_000, 10_000, 1_000);
+
+    /** Returns how long a store waits for an answer before it tries another path to the hubs. */
+    public long getSilenceTimeoutMs() {
+        return leaseMs / 3;
+    }
 }

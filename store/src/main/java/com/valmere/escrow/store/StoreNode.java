@@ -23,9 +23,11 @@ import com.valmere.escrow.store.api.StoreMetrics;
 import com.valmere.escrow.store.directory.AllowanceDirectory;
 import com.valmere.escrow.store.history.HistoryUploader;
 import com.valmere.escrow.store.link.BacklogSummarizer;
+import com.valmere.escrow.store.link.ClockMonitor;
 import com.valmere.escrow.store.link.Gateways;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
+import com.valmere.escrow.store.link.UplinkMonitor;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
@@ -45,6 +47,7 @@ public final class StoreNode implements Node {
     private final StoreStateMachine stateMachine;
     private final Replica<Result> replica;
     private final LinkResources linkResources;
+    private final UplinkMonitor uplinkMonitor;
     private final HistoryUploader uploader;
     private final StoreMetrics metrics;
     private final AttemptParser parser;
@@ -68,6 +71,7 @@ public final class StoreNode implements Node {
                 new Leases(context.loop(), context.shardCount()),
                 new AllowanceDirectory(context),
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()));
+        this.uplinkMonitor = new UplinkMonitor(context, replica, linkResources.gateways());
         this.uploader = new HistoryUploader(
                 context, new LogHistory(stateMachine), linkResources.gateways()::getGateway, this::handleArchived);
         this.metrics = new StoreMetrics(context.metrics());
@@ -90,7 +94,10 @@ public final class StoreNode implements Node {
         StoreNode node = new StoreNode(context, replicaFactory, homeHub, hasher, settings);
         Gateways gateways = node.linkResources.gateways();
         context.network().subscribe(Channel.SESSION, node::handleHubMessage);
+        context.network().subscribe(Channel.SESSION_BULK, node::handleHubMessage);
         context.network().addDisconnectListener(gateways::handleDisconnect);
+        node.uplinkMonitor.start();
+        ClockMonitor.start(context, node.replica, gateways);
         node.linkResources.directory().start(node.replica, gateways::getGateway);
         node.registerGauges();
         context.loop().scheduleRepeatedly(PREPARATION_INTERVAL_MS, node::prepareReconnection);
@@ -210,6 +217,7 @@ public final class StoreNode implements Node {
 
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
         if (leader != null) {
+            uplinkMonitor.recordHubMessage();
             leader.getLink().handleMessage(gateway, HubMessage.parseFrom(payload));
             uploader.checkGateway();
         }

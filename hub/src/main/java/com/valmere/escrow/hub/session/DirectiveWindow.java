@@ -7,9 +7,16 @@ import java.util.function.IntConsumer;
 /**
  * Flow control for one session's directives: which have been sent, how many bytes of them the store has not yet
  * applied, and for how long it has applied none.
+ *
+ * <p>No timer can tell a slow link from a loss. So each bulk reply has an increasing marker, and the store returns the
+ * last one that it received. The timers do not run while the oldest unapplied batch's marker is above that.
  */
 final class DirectiveWindow {
-    private record Batch(long lastDirective, int sizeBytes) {}
+    /** Bounds the wait of a recall for a store that never confirms a marker. A full window needs this at 256 kbit/s. */
+    static final long MAX_TRANSIT_TIME_MS = 35_000;
+
+    /** @param bulkMarker 0 unless the batch was sent in a bulk reply */
+    private record Batch(long lastDirective, int sizeBytes, long bulkMarker) {}
 
     private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
     private final IntConsumer sizeChangeListener;
@@ -17,6 +24,10 @@ final class DirectiveWindow {
     private long epoch = -1;
     private long appliedDirective;
     private long sentDirective;
+    private long sentMarker;
+    private long markerSendTimeMs;
+    private long deliveredMarker;
+    private long transitStartMs;
     private long resendTimerStartMs;
 
     /** The time for which earlier transmissions of the unapplied directives went unanswered. */
@@ -44,13 +55,43 @@ final class DirectiveWindow {
         }
     }
 
-    void recordSend(long lastDirective, int sizeBytes, long nowMs) {
+    /** Returns the marker of a bulk reply that is sent now. As a time, it is unlikely to equal an earlier leader's. */
+    long createMarker(long nowMs) {
+        sentMarker = Math.max(sentMarker + 1, nowMs);
+        markerSendTimeMs = nowMs;
+        return sentMarker;
+    }
+
+    void recordSend(long lastDirective, int sizeBytes, long bulkMarker, long nowMs) {
         if (unappliedBatches.isEmpty()) {
+            transitStartMs = nowMs;
             resendTimerStartMs = nowMs;
         }
-        unappliedBatches.add(new Batch(lastDirective, sizeBytes));
+        unappliedBatches.add(new Batch(lastDirective, sizeBytes, bulkMarker));
         addUnappliedBytes(sizeBytes);
         sentDirective = lastDirective;
+    }
+
+    /** Takes in the marker of a complete report. Only a store that receives lease renewals sends such a report. */
+    void recordDelivery(long bulkMarker, long nowMs) {
+        if (isOldestBatchInTransit() && nowMs - transitStartMs < MAX_TRANSIT_TIME_MS) {
+            resendTimerStartMs = nowMs;
+        }
+        if (bulkMarker <= sentMarker) {
+            deliveredMarker = Math.max(deliveredMarker, bulkMarker);
+        }
+    }
+
+    boolean isOldestBatchInTransit() {
+        return !unappliedBatches.isEmpty() && unappliedBatches.getFirst().bulkMarker() > deliveredMarker;
+    }
+
+    boolean isNewestBatchInTransit() {
+        return !unappliedBatches.isEmpty() && unappliedBatches.getLast().bulkMarker() > deliveredMarker;
+    }
+
+    long getMarkerSendTimeMs() {
+        return markerSendTimeMs;
     }
 
     /** Treats every unapplied directive as lost, so that it is sent again. */
@@ -63,6 +104,7 @@ final class DirectiveWindow {
 
     void restartTimers(long nowMs) {
         earlierStallMs = 0;
+        transitStartMs = nowMs;
         resendTimerStartMs = nowMs;
     }
 

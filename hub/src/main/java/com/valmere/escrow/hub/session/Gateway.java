@@ -42,6 +42,7 @@ public final class Gateway {
     private final PeerBatcher smallReports;
     private final PeerBatcher bulkReports;
     private final PeerBatcher replies;
+    private final PeerBatcher bulkReplies;
     private final LongConsumer unroutableReportCounter;
     private final LongConsumer invalidReportCounter;
 
@@ -52,6 +53,7 @@ public final class Gateway {
         this.smallReports = new PeerBatcher(context, Channel.SHARD_REPORT);
         this.bulkReports = new PeerBatcher(context, Channel.SHARD_BULK_REPORT);
         this.replies = new PeerBatcher(context, Channel.SESSION);
+        this.bulkReplies = new PeerBatcher(context, Channel.SESSION_BULK);
         this.unroutableReportCounter = createDropCounter(context, "no_leader");
         this.invalidReportCounter = createDropCounter(context, "invalid");
     }
@@ -103,7 +105,8 @@ public final class Gateway {
 
     private void routeReplies(ByteString payload) throws InvalidProtocolBufferException {
         for (RoutedReply reply : ReplyBatch.parseFrom(payload).getRepliesList()) {
-            replies.send(NodeId.ofStore(reply.getStore(), reply.getReplica()), reply.getHubMessage());
+            (reply.getIsBulk() ? bulkReplies : replies)
+                    .send(NodeId.ofStore(reply.getStore(), reply.getReplica()), reply.getHubMessage());
         }
     }
 

@@ -19,10 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * Answers reports and pushes new directives, normally at once. Three limits apply when there are many, as after a
  * catalogue import. A window per session protects the store's link. A window for the whole shard protects the hubs'
  * links, and a rate its event loop; sessions share these two round-robin, and a borrowing store is exempt from them.
- * Confined to the node's event loop.
+ * Many directives travel in bulk replies, so that no lease renewal waits behind them. Confined to the node's event loop.
  */
 final class ReplySender {
-    /** For all of a store's sessions together. A 3 Mbit/s link drains it in half a lease. */
+    /** For all of a store's sessions together. */
     private static final int STORE_WINDOW_SIZE_BYTES = 512 << 10;
 
     /** For all shards together. A hub's 1 Gbit/s link drains it in half a lease. */
@@ -64,6 +64,10 @@ final class ReplySender {
         boolean isCurrentRoute = received.route().equals(link.getRoute());
         boolean carriesDirectives = isCurrentRoute && maySendNow(link);
         Reply.Builder reply = createReply(link, carriesDirectives ? getSendableBytes(link, session) : 0);
+        if (isBulk(link, reply)) {
+            sendBulkReply(link, received.route(), reply.clone());
+            reply.clearDirectives();
+        }
         sendReply(
                 link, received.route(), reply.setRenewalTimeMs(received.report().getSendTimeMs()));
         if (!carriesDirectives && getSendableBytes(link, session) > 0) {
@@ -91,13 +95,19 @@ final class ReplySender {
     }
 
     void resendIfOverdue(StoreLink link, long nowMs) {
-        long timeoutMs = link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
+        boolean isInTransit = link.window.isOldestBatchInTransit();
+        long timeoutMs = !isInTransit && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
                 ? context.timeouts().reportIntervalMs()
                 : context.timeouts().sessionTimeoutMs() / 2;
         if (link.window.getAcknowledgementWaitMs(nowMs) >= timeoutMs) {
             metrics.resendCounter.accept(1);
             link.window.rewind(nowMs);
             pushUpdate(link);
+        } else if (isInTransit
+                && nowMs - link.window.getMarkerSendTimeMs()
+                        >= context.timeouts().reportIntervalMs()) {
+            // If the batch was lost, only the marker of a later reply can reveal that.
+            sendBulkReply(link, requireNonNull(link.getRoute()), createReply(link, 0));
         }
     }
 
@@ -134,8 +144,14 @@ final class ReplySender {
         Route route = link.getRoute();
         SessionView session = updateWindow(link);
         int sendableBytes = getSendableBytes(link, session);
-        if (route != null && (sendableBytes > 0 || session.getMode() != link.sentMode)) {
-            sendReply(link, route, createReply(link, sendableBytes));
+        if (route == null || (sendableBytes == 0 && session.getMode() == link.sentMode)) {
+            return;
+        }
+        Reply.Builder reply = createReply(link, sendableBytes);
+        if (isBulk(link, reply)) {
+            sendBulkReply(link, route, reply);
+        } else {
+            sendReply(link, route, reply);
         }
     }
 
@@ -156,12 +172,33 @@ final class ReplySender {
         return ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
     }
 
+    /** Directives that follow a bulk reply are bulk too, because the store drops those that arrive out of order. */
+    private boolean isBulk(StoreLink link, Reply.Builder reply) {
+        if (reply.getDirectivesCount() == 0 || !link.acceptsBulkReplies()) {
+            return false;
+        }
+        int flightSizeBytes =
+                link.window.getUnappliedSizeBytes() + reply.build().getSerializedSize();
+        return link.window.isNewestBatchInTransit() || flightSizeBytes > SMALL_FLIGHT_SIZE_BYTES / context.shardCount();
+    }
+
+    private void sendBulkReply(StoreLink link, Route route, Reply.Builder reply) {
+        sendReply(
+                link,
+                route,
+                reply.setBulkMarker(link.window.createMarker(context.loop().getMonotonicTimeMs())));
+    }
+
     private void sendReply(StoreLink link, Route route, Reply.Builder reply) {
         ByteString message = HubMessage.newBuilder().addReplies(reply).build().toByteString();
         if (reply.getDirectivesCount() > 0) {
             long lastDirective =
                     reply.getDirectives(reply.getDirectivesCount() - 1).getNumber();
-            link.window.recordSend(lastDirective, message.size(), context.loop().getMonotonicTimeMs());
+            link.window.recordSend(
+                    lastDirective,
+                    message.size(),
+                    reply.getBulkMarker(),
+                    context.loop().getMonotonicTimeMs());
             budgetBytes -= message.size();
             metrics.directiveBytesCounter.accept(message.size());
         }
@@ -171,7 +208,8 @@ final class ReplySender {
         RoutedReply.Builder routed = RoutedReply.newBuilder()
                 .setStore(link.store)
                 .setReplica(route.replica())
-                .setHubMessage(message);
+                .setHubMessage(message)
+                .setIsBulk(reply.getBulkMarker() != 0);
         batcher.send(
                 route.gateway(),
                 ReplyBatch.newBuilder().addReplies(routed).build().toByteString());

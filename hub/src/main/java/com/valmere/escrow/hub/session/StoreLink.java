@@ -34,6 +34,7 @@ final class StoreLink {
     boolean hasSubmittedTimeout;
 
     private @Nullable Route route;
+    private boolean acceptsBulkReplies;
     private long routeEpoch;
     private long lastReportAtMs;
     private long borrowDeadlineMs;
@@ -49,12 +50,22 @@ final class StoreLink {
         this.borrowDeadlineMs = nowMs;
     }
 
-    /** Records a report that is not from a fenced epoch. Its sender receives the pushed directives from now on. */
+    /**
+     * Records a report that is not from a fenced epoch. Pushed directives follow its route from now on, unless it is a
+     * probe: a store also probes gateways that it does not use, and a change of route repeats the directives in flight.
+     */
     void recordContact(ReceivedReport received, long nowMs, long borrowTimeoutMs) {
         Report report = received.report();
-        if (!received.route().equals(route)) {
+        boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
+        if (route == null || (!isProbe && !received.route().equals(route))) {
             route = received.route();
             window.rewind(nowMs);
+        }
+        if (received.route().equals(route)) {
+            acceptsBulkReplies = report.hasBulkMarker();
+        }
+        if (!report.getIsPartial()) {
+            window.recordDelivery(report.getBulkMarker(), nowMs);
         }
         routeEpoch = report.getEpoch();
         lastReportAtMs = nowMs;
@@ -74,6 +85,10 @@ final class StoreLink {
     @Nullable
     Route getRoute() {
         return route;
+    }
+
+    boolean acceptsBulkReplies() {
+        return acceptsBulkReplies;
     }
 
     /** Returns whether the store would apply the directives of {@code session}: it must be live, in the same epoch. */

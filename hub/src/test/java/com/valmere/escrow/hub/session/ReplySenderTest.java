@@ -17,7 +17,7 @@ class ReplySenderTest {
         ReplySender sender = new ReplySender(context, ledger, new SessionMetrics(context.metrics()));
         DirectiveWindow discardedWindow = sender.createWindow();
         sender.discardLinks();
-        discardedWindow.recordSend(1, Integer.MAX_VALUE, 0);
+        discardedWindow.recordSend(1, Integer.MAX_VALUE, 0, 0);
         StoreLink link = new StoreLink(1, sender.createWindow(), 0);
 
         sender.pushUpdate(link);

@@ -37,6 +37,10 @@ final class Reporter {
         final ReportWindow window;
         boolean isDue;
         boolean isBuilding;
+        long bulkMarker;
+
+        /** Until this time the shard is not silent, because it has answered through the current gateway. */
+        long silenceDeadlineMs = Long.MIN_VALUE;
 
         Stream(int shard, Session session) {
             this.shard = shard;
@@ -121,7 +125,14 @@ final class Reporter {
         if (wasSilent || state.getMode() == Mode.CONNECTED) {
             gateways.handleReply(gateway, stream.shard, wasSilent);
         }
+        if (reply.getBulkMarker() != 0) {
+            stream.bulkMarker = reply.getBulkMarker();
+        }
         Acknowledgement acknowledgement = stream.window.handleReply(reply);
+        if (acknowledgement != Acknowledgement.NONE && gateway.equals(gateways.getGateway())) {
+            stream.silenceDeadlineMs =
+                    context.loop().getMonotonicTimeMs() + context.timeouts().getSilenceTimeoutMs();
+        }
         if (acknowledgement == Acknowledgement.REWOUND
                 && state.getSession(stream.shard).isLive()) {
             borrows.markLost(stream.shard);
@@ -133,14 +144,17 @@ final class Reporter {
         return acknowledgement;
     }
 
+    /** A gateway whose answers are late but keep arriving is not silent: the others share the store's slow link. */
     private boolean isSilent(int shard) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (nowMs < streams.get(shard - 1).silenceDeadlineMs) {
+            return false;
+        }
         long bytesInFlight = 0;
         for (Stream stream : streams) {
             bytesInFlight += stream.window.getBytesInFlight();
         }
-        return getWindow(shard)
-                .isSilent(
-                        context.loop().getMonotonicTimeMs(), context.timeouts().leaseMs() / 3, bytesInFlight);
+        return getWindow(shard).isSilent(nowMs, context.timeouts().getSilenceTimeoutMs(), bytesInFlight);
     }
 
     private void scheduleFlush() {
@@ -302,6 +316,7 @@ final class Reporter {
                 .setEpoch(state.getSession(stream.shard).getEpoch())
                 .setStartPosition(stream.window.getNextStartPosition())
                 .setEndPosition(stream.window.getNextStartPosition())
+                .setBulkMarker(stream.bulkMarker)
                 .setDirectoryIndex(directory.getLedgerIndex(stream.shard));
     }
 

@@ -12,19 +12,25 @@ final class BulkWindow {
     private static final long MAX_WINDOW_BYTES = 16 << 20;
     private static final long MIN_QUEUE_DELAY_MS = 25;
 
+    /** The window before the first ACK, and on the slowest links: 1 s at 256 kbit/s. */
+    private static final long MIN_WINDOW_BYTES = 2L * FrameType.MAX_PAYLOAD_SIZE_BYTES;
+
+    /** The longest queue that {@link #baseWindowBytes} may cause. A lease renewal waits behind it. */
+    private static final long MAX_BASE_DELAY_MS = 350;
+
     /** A bulk chunk in flight, which ends at {@code endOffset} of the connection's payload bytes. */
     private record Sample(long endOffset, long inFlightBytes, long sendTimeMs) {}
 
-    private final long minWindowBytes;
+    private final long baseWindowBytes;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-    private long windowBytes;
+    private long windowBytes = MIN_WINDOW_BYTES;
     private long sentBytes;
     private long acknowledgedBytes;
     private long minRoundTripMs = Long.MAX_VALUE;
 
-    BulkWindow(long minWindowBytes) {
-        this.minWindowBytes = minWindowBytes;
-        this.windowBytes = minWindowBytes;
+    /** @param baseWindowBytes the smallest window on a link that delivers it within {@link #MAX_BASE_DELAY_MS} */
+    BulkWindow(long baseWindowBytes) {
+        this.baseWindowBytes = baseWindowBytes;
     }
 
     boolean isOpen() {
@@ -54,6 +60,8 @@ final class BulkWindow {
         long estimateBytes = sample.inFlightBytes() * targetRoundTripMs / roundTripMs;
         // A sender with little to send underestimates the link, so a prompt ACK never shrinks the window.
         long resizedBytes = roundTripMs <= targetRoundTripMs ? Math.max(windowBytes, estimateBytes) : estimateBytes;
-        windowBytes = Math.clamp(resizedBytes, minWindowBytes, MAX_WINDOW_BYTES);
+        long floorBytes =
+                Math.clamp(sample.inFlightBytes() * MAX_BASE_DELAY_MS / roundTripMs, MIN_WINDOW_BYTES, baseWindowBytes);
+        windowBytes = Math.clamp(resizedBytes, floorBytes, MAX_WINDOW_BYTES);
     }
 }

@@ -32,7 +32,12 @@ final class SendQueue {
         if (sizeBytes >= capacityBytes) {
             return false;
         }
-        messages.add(new Message(channel, payload, nowMs));
+        Message message = new Message(channel, payload, nowMs);
+        if (channel == Channel.SESSION_BULK) {
+            addWithPriority(message);
+        } else {
+            messages.add(message);
+        }
         sizeBytes += payload.size() + MESSAGE_OVERHEAD_BYTES;
         return true;
     }
@@ -74,5 +79,16 @@ final class SendQueue {
             messages.addFirst(partlyWritten);
         }
         return droppedCount;
+    }
+
+    /** Directives precede the waiting pages of the allowance directory, because a session expires without them. */
+    private void addWithPriority(Message message) {
+        ArrayDeque<Message> overtaken = new ArrayDeque<>();
+        int startedCount = headOffset > 0 ? 1 : 0;
+        while (messages.size() > startedCount && messages.getLast().channel() != message.channel()) {
+            overtaken.addFirst(messages.removeLast());
+        }
+        messages.add(message);
+        messages.addAll(overtaken);
     }
 }

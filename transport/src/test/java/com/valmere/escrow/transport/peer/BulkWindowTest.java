@@ -14,8 +14,8 @@ class BulkWindowTest {
 
     /** Models a link with an unbounded buffer. The fastest one wraps the 32-bit counter of the ACK frame. */
     @ParameterizedTest
-    @CsvSource({"3, 600, 420", "20, 20, 60", "20, 600, 400", "1000, 25, 40"})
-    void fillsTheLinkAndKeepsItsQueueShort(int rateMbit, int roundTripMs, int maxQueueDelayMs) {
+    @CsvSource({"0.256, 20, 1100", "1, 20, 500", "3, 600, 420", "20, 20, 60", "20, 600, 400", "1000, 25, 40"})
+    void fillsTheLinkAndKeepsItsQueueShort(double rateMbit, int roundTripMs, int maxQueueDelayMs) {
         double bytesPerMs = rateMbit * 125.0;
         BulkWindow window = new BulkWindow(128 << 10);
         ArrayDeque<Ack> acks = new ArrayDeque<>();

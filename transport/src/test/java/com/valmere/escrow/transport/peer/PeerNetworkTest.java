@@ -48,7 +48,7 @@ class PeerNetworkTest {
             this.id = id;
             authenticator = credentials.createAuthenticator(id);
             network = new PeerNetwork(id, testLoop.loop, addresses, () -> authenticator, testLoop.metrics);
-            for (Channel channel : List.of(Channel.RAFT, Channel.SESSION, Channel.ARCHIVE)) {
+            for (Channel channel : List.of(Channel.RAFT, Channel.SESSION, Channel.SESSION_BULK, Channel.ARCHIVE)) {
                 network.subscribe(channel, (sender, payload) -> messages.add(new Message(sender, channel, payload)));
             }
             network.addDisconnectListener(disconnects::add);
@@ -132,6 +132,24 @@ class PeerNetworkTest {
         assertThat(hub.messages).endsWith(report, new Message(STORE, Channel.ARCHIVE, block));
         assertThat(store.testLoop.getMetric("escrow_peer_dropped_messages_total"))
                 .isPositive();
+    }
+
+    @Test
+    void sendsBulkDirectivesInOrderAheadOfOtherBulkMessages() throws Exception {
+        TestNode hub = new TestNode(HUB);
+        TestNode store = new TestNode(STORE).addRoute(hub);
+        store.deliver(hub, Channel.SESSION, "dial");
+
+        hub.testLoop.run(() -> {
+            hub.network.send(STORE, Channel.ARCHIVE, ByteString.copyFromUtf8("other"));
+            hub.network.send(STORE, Channel.SESSION_BULK, ByteString.copyFromUtf8("first"));
+            hub.network.send(STORE, Channel.SESSION_BULK, ByteString.copyFromUtf8("second"));
+        });
+
+        waitUntil(() -> store.messages.size() == 3);
+        assertThat(store.messages)
+                .map(message -> message.payload().toStringUtf8())
+                .containsExactly("first", "second", "other");
     }
 
     @Test

@@ -1,0 +1,146 @@
+package com.valmere.escrow.store.link;
+
+import com.google.protobuf.Empty;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves leadership from a node that reaches no hub to one that does. Confined to the event loop.
+ *
+ * <p>A leader that receives nothing from the hubs makes three checks in sequence: a follower reaches a hub, the leader
+ * does not, and the follower still does. The start or the end of a cut of the whole store cannot give those results.
+ */
+public final class UplinkMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UplinkMonitor.class);
+    private static final long RETRY_INTERVAL_MS = 5_000;
+
+    private final NodeContext context;
+    private final Replica<?> replica;
+    private final Rpc<Empty, Empty> rpc;
+    private final List<NodeId> gateways;
+    private final List<NodeId> peers;
+    private EventLoop.Timer timer = () -> {};
+    private long silenceStartMs;
+
+    /** Identifies the current sequence of checks. The results of an earlier one are ignored. */
+    private long sequenceNumber;
+
+    public UplinkMonitor(NodeContext context, Replica<?> replica, Gateways gateways) {
+        this.context = context;
+        this.replica = replica;
+        this.rpc = new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser());
+        this.gateways = gateways.getGateway().getGroupMembers();
+        this.peers = context.id().getGroupMembers().stream()
+                .filter(member -> !member.equals(context.id()))
+                .toList();
+    }
+
+    public void start() {
+        rpc.serve(
+                (_, request) -> callAny(gateways, context.timeouts().leaseMs()).thenApply(_ -> request));
+        replica.addLeadershipListener(this::handleLeadershipChange);
+        handleLeadershipChange();
+    }
+
+    public void recordHubMessage() {
+        silenceStartMs = context.loop().getMonotonicTimeMs();
+    }
+
+    private void handleLeadershipChange() {
+        silenceStartMs = context.loop().getMonotonicTimeMs();
+        // A new leader may need this long for its first connection. The delay also limits the rate of handovers.
+        scheduleChecks(context.timeouts().leaseMs());
+    }
+
+    private void scheduleChecks(long delayMs) {
+        sequenceNumber++;
+        timer.cancel();
+        if (replica.isLeader()) {
+            timer = context.loop().schedule(delayMs, () -> runIfSilent(this::checkFollowers));
+        }
+    }
+
+    private void runIfSilent(Runnable step) {
+        long remainingMs = context.timeouts().getSilenceTimeoutMs() - getSilenceMs();
+        if (remainingMs > 0) {
+            scheduleChecks(remainingMs);
+        } else {
+            step.run();
+        }
+    }
+
+    private void checkFollowers() {
+        runCheck(peers, context.timeouts().leaseMs(), this::checkOwnUplink, this::scheduleRetry);
+    }
+
+    /** The timeout grows with the silence: after a long cut, a hub may have hundreds of handshakes waiting. */
+    private void checkOwnUplink(NodeId follower) {
+        long timeoutMs = Math.min(getSilenceMs(), 2 * context.timeouts().leaseMs());
+        runCheck(gateways, timeoutMs, _ -> scheduleRetry(), () -> confirmFollower(follower));
+    }
+
+    private void confirmFollower(NodeId follower) {
+        runCheck(
+                List.of(follower),
+                context.timeouts().getSilenceTimeoutMs(),
+                this::transferLeadership,
+                this::scheduleRetry);
+    }
+
+    private void transferLeadership(NodeId follower) {
+        LOGGER.warn(
+                "{} hands leadership over to {}, which reaches the hubs: no hub has answered for {} ms",
+                context.id(),
+                follower,
+                getSilenceMs());
+        scheduleRetry();
+        replica.transferLeadership(follower::equals);
+    }
+
+    private void scheduleRetry() {
+        scheduleChecks(RETRY_INTERVAL_MS);
+    }
+
+    private void runCheck(List<NodeId> servers, long timeoutMs, Consumer<NodeId> onSuccess, Runnable onFailure) {
+        long expectedSequenceNumber = sequenceNumber;
+        long expectedSilenceStartMs = silenceStartMs;
+        Consumer<Runnable> runStep = step -> {
+            if (sequenceNumber == expectedSequenceNumber) {
+                runIfSilent(silenceStartMs == expectedSilenceStartMs ? step : this::checkFollowers);
+            }
+        };
+        Futures.runAfter(
+                context.loop(),
+                callAny(servers, timeoutMs),
+                server -> runStep.accept(() -> onSuccess.accept(server)),
+                () -> runStep.accept(onFailure));
+    }
+
+    /** Returns the first of {@code servers} to answer, and fails if none does. */
+    private CompletableFuture<NodeId> callAny(List<NodeId> servers, long timeoutMs) {
+        CompletableFuture<NodeId> firstServer = new CompletableFuture<>();
+        Futures.awaitAll(servers.stream()
+                        .map(server -> rpc.call(server, Empty.getDefaultInstance(), timeoutMs)
+                                .thenApply(_ -> firstServer.complete(server))))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        firstServer.completeExceptionally(failure);
+                    }
+                });
+        return firstServer;
+    }
+
+    private long getSilenceMs() {
+        return context.loop().getMonotonicTimeMs() - silenceStartMs;
+    }
+}
