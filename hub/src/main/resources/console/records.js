@@ -53,9 +53,11 @@ function describeSubject(compensation) {
 export async function refreshActions(reader) {
   /** @type {{external_actions: ExternalAction[]}[]} */
   const pages = await Promise.all(
-    ['in_doubt', 'failed', 'pending'].map((state) => reader.read('/v1/external-actions', {state})),
+    ['in_doubt', 'failed', 'pending'].map((state) =>
+      reader.read('/v1/external-actions', {state, is_resolved: 'false'}),
+    ),
   );
-  const actions = pages.flatMap((page) => page.external_actions).filter((action) => !action.is_resolved);
+  const actions = pages.flatMap((page) => page.external_actions);
   setContent(
     'action-table',
     createTable(actions, 'Every external action is done or resolved.', [

@@ -4,6 +4,7 @@ import com.valmere.escrow.cluster.config.ChainSettings;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.Timeouts;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +50,26 @@ final class ChainOptions {
             names = "--deduplication-hours",
             paramLabel = "HOURS",
             converter = Converters.NonNegativeNumber.class,
-            description = "How long the receivers given here remember an Idempotency-Key; 0 if they do not. After"
-                    + " that, an attempt with an unknown outcome becomes in_doubt. Default: forever.")
+            description = "How long the receivers remember an Idempotency-Key; 0 if they do not. After"
+                    + " that, an attempt with an unknown outcome becomes in_doubt. Default: 0 for init, and forever"
+                    + " for a local cluster.")
     private @Nullable Double deduplicationHours;
+
+    @Option(
+            names = "--supplier-credential-file",
+            paramLabel = "FILE",
+            description = "A file on each hub host with one line: a bearer token, an Authorization value, or"
+                    + " 'Header-Name: value'. It is read for each request to --supplier-url.")
+    private @Nullable Path supplierCredentialFile;
+
+    @Option(names = "--webhook-credential-file", paramLabel = "FILE", description = "The same for --webhook-url.")
+    private @Nullable Path webhookCredentialFile;
+
+    private final long defaultDeduplicationWindowMs;
+
+    ChainOptions(long defaultDeduplicationWindowMs) {
+        this.defaultDeduplicationWindowMs = defaultDeduplicationWindowMs;
+    }
 
     ChainSettings createSettings() {
         return applyReceivers(new ChainSettings(
@@ -68,13 +86,29 @@ final class ChainOptions {
                 settings.shardCount(),
                 settings.initialStoreCount(),
                 settings.timeouts(),
-                supplierUrl == null ? settings.supplier() : createReceiver(supplierUrl),
-                webhookUrl == null ? settings.webhook() : createReceiver(webhookUrl));
+                updateReceiver("supplier", settings.supplier(), supplierUrl, supplierCredentialFile),
+                updateReceiver("webhook", settings.webhook(), webhookUrl, webhookCredentialFile));
     }
 
-    private Receiver createReceiver(URI url) {
-        return deduplicationHours == null
-                ? Receiver.ofDeduplicating(url)
-                : new Receiver(url, (long) (deduplicationHours * TimeUnit.HOURS.toMillis(1)));
+    /** Keeps what no option replaces, except that another URL inherits neither the window nor the credential. */
+    private @Nullable Receiver updateReceiver(
+            String name, @Nullable Receiver current, @Nullable URI url, @Nullable Path credentialFile) {
+        Receiver receiver = url == null || (current != null && current.url().equals(url))
+                ? current
+                : new Receiver(url, defaultDeduplicationWindowMs);
+        if (receiver == null) {
+            if (credentialFile != null) {
+                throw new InvalidArgumentException("--" + name + "-credential-file needs --" + name + "-url.");
+            }
+            return null;
+        }
+        return new Receiver(
+                receiver.url(),
+                deduplicationHours == null
+                        ? receiver.deduplicationWindowMs()
+                        : (long) (deduplicationHours * TimeUnit.HOURS.toMillis(1)),
+                credentialFile == null
+                        ? receiver.credentialFile()
+                        : credentialFile.toAbsolutePath().toString());
     }
 }

@@ -30,7 +30,7 @@ final class ClusterUpCommand extends BaseCommand {
     private DirectoryOption directory;
 
     @Mixin
-    private ChainOptions chain;
+    private ChainOptions chain = new ChainOptions(Long.MAX_VALUE);
 
     @Option(
             names = "--base-port",

@@ -27,8 +27,9 @@ final class InitCommand extends BaseCommand {
     @Mixin
     private DirectoryOption directory;
 
+    /** Assumes no deduplication: a receiver that ignores the key would otherwise run an action at every retry. */
     @Mixin
-    private ChainOptions chain;
+    private ChainOptions chain = new ChainOptions(0);
 
     @Option(
             names = {"--hosts", "--store-hosts"},

@@ -3,12 +3,12 @@ package com.valmere.escrow.simulation;
 import static com.valmere.escrow.simulation.model.Promise.P4;
 
 import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulator.Simulator;
-import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class FaultySupplier implements HttpSender {
     }
 
     @Override
-    public CompletableFuture<Result> post(URI url, String idempotencyKey, byte[] jsonBody) {
+    public CompletableFuture<Result> post(Receiver receiver, String idempotencyKey, byte[] jsonBody) {
         CompletableFuture<Result> result = new CompletableFuture<>();
         simulator.schedule(random.nextInt(300), () -> {
             Result answer = handleRequest(idempotencyKey, Json.MAPPER.readTree(jsonBody));

@@ -60,6 +60,9 @@ public final class ConfigFiles {
             if (!(root instanceof ObjectNode object) || root.path(VERSION_FIELD).asInt(0) != VERSION) {
                 throw new IOException(file + ": version must be " + VERSION + ", got: " + root.get(VERSION_FIELD));
             }
+            // Every field is required, except a receiver's credential_file.
+            root.findParents("deduplication_window_ms")
+                    .forEach(receiver -> receiver.asObject().putIfAbsent("credential_file", MAPPER.nullNode()));
             return MAPPER.treeToValue(object.without(VERSION_FIELD), type);
         } catch (NoSuchFileException e) {
             throw new IOException(file + " does not exist", e);

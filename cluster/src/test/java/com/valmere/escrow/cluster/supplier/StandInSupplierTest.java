@@ -8,6 +8,7 @@ import com.valmere.escrow.cluster.supplier.StandInSupplier.Behavior;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.HttpSender.Answered;
 import com.valmere.escrow.hub.outbox.JdkHttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ class StandInSupplierTest {
     }
 
     private HttpSender.Result postCharge(StandInSupplier supplier, String key, int amount) {
-        return sender.post(supplier.getUrl(), key, ("{\"amount\":" + amount + "}").getBytes(UTF_8))
+        return sender.post(new Receiver(supplier.getUrl(), 0), key, ("{\"amount\":" + amount + "}").getBytes(UTF_8))
                 .join();
     }
 }

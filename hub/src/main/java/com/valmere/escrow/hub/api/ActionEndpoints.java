@@ -20,6 +20,7 @@ import com.valmere.escrow.runtime.http.Routes.Access;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,9 +50,15 @@ final class ActionEndpoints {
         if (stateName != null && !STATE_NAMES.contains(stateName)) {
             throw Problem.ofInvalidField("state", "must be one of " + String.join(", ", STATE_NAMES));
         }
-        Pages.QueryKind queryKind = (query, page) -> stateName == null
-                ? query.setListActions(page)
-                : query.setListActions(page).setActionState(parseState(stateName));
+        String isResolved = request.getQueryParameter("is_resolved");
+        if (isResolved != null && !isResolved.matches("true|false")) {
+            throw Problem.ofInvalidField("is_resolved", "must be true or false");
+        }
+        LedgerQuery.Builder filters = LedgerQuery.newBuilder();
+        Optional.ofNullable(stateName).map(ActionEndpoints::parseState).ifPresent(filters::setActionState);
+        Optional.ofNullable(isResolved).map(Boolean::valueOf).ifPresent(filters::setActionIsResolved);
+        Pages.QueryKind queryKind =
+                (query, page) -> query.mergeFrom(filters.build()).setListActions(page);
         RecordList<ExternalAction> actions = new RecordList<>(
                 queryKind, QueryResult::getActionsList, ExternalAction::getId, ExternalAction::getRecordedAtMs);
         return new Pages(shards)

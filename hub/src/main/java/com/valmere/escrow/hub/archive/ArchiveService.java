@@ -70,11 +70,11 @@ public final class ArchiveService {
         auditEndpoint = new AuditEndpoint(context, client, skus);
         rebuilder = new StoreRebuilder(context, ledger, storage, client);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
-        excessReturns = new ExcessReturnFinder(context, storage);
+        MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
+        excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
         excessReturns.start();
         new Pruner(context, ledger, storage).start();
-        reversals = new ReversalScanner(
-                context, storage, client, new MergedHistoryBarrier(context, ledger, storage, sources));
+        reversals = new ReversalScanner(context, storage, client, barrier);
         reversals.start();
         rpc.serve(this::handleRequest);
     }

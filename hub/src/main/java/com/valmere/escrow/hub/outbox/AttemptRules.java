@@ -17,36 +17,46 @@ final class AttemptRules {
     /** A key that expires during an attempt is as useless as an expired one. It also allows for clock skew. */
     static final long KEY_EXPIRY_MARGIN_MS = 60_000;
 
+    /** Bounds what one wrong {@code Retry-After} can delay. */
+    static final long MAX_RETRY_AFTER_MS = 3_600_000;
+
     private AttemptRules() {}
 
     /** Returns the progress to commit before an attempt. If its state is not pending, nothing may be sent. */
     static ActionProgress beginAttempt(ActionProgress progress, Receiver receiver, long wallTimeMs) {
-        ActionProgress.Builder next = progress.toBuilder();
+        ActionProgress.Builder next = progress.toBuilder().clearRetryAtMs();
         if (!progress.getIsAttemptOpen()) {
             next.setIsAttemptOpen(true).setFirstAttemptAtMs(wallTimeMs);
         } else if (!remembersKey(receiver, progress, wallTimeMs)) {
             String reason = receiver.deduplicationWindowMs() == 0
                     ? "the receiver cannot deduplicate"
                     : "the idempotency key has expired";
+            String cause = progress.getDetail().isEmpty() ? "" : " (" + progress.getDetail() + ")";
             return next.setState(State.STATE_IN_DOUBT)
-                    .setDetail("an attempt has no known outcome, and " + reason)
+                    .setDetail("an attempt has no known outcome, and " + reason + cause)
                     .build();
         }
         return next.setAttemptCount(progress.getAttemptCount() + 1).build();
     }
 
     /** Returns the progress after an attempt. {@code wasOpen} is whether an earlier attempt was open. */
-    static ActionProgress finishAttempt(ActionProgress progress, boolean wasOpen, HttpSender.Result result) {
+    static ActionProgress finishAttempt(
+            ActionProgress progress, boolean wasOpen, HttpSender.Result result, long wallTimeMs) {
         ActionProgress.Builder next = progress.toBuilder();
         switch (result) {
             case HttpSender.NotSent(String reason) ->
                 next.setIsAttemptOpen(wasOpen).setDetail("not sent: " + reason);
             case HttpSender.Unanswered(String reason) -> next.setDetail("no answer: " + reason);
-            case HttpSender.Answered(int status) -> {
-                next.setDetail("HTTP " + status);
+            case HttpSender.Answered answer -> {
+                int status = answer.status();
+                next.setDetail("HTTP " + status
+                        + (answer.isCredentialRefusal() ? ": held until the credential is accepted" : ""));
+                if (status / 100 != 2 && answer.retryAfterMs() > 0) {
+                    next.setRetryAtMs(wallTimeMs + Math.min(answer.retryAfterMs(), MAX_RETRY_AFTER_MS));
+                }
                 if (status / 100 == 2) {
                     next.setState(State.STATE_DONE).setIsAttemptOpen(false);
-                } else if (isDeferral(status)) {
+                } else if (isDeferral(status) || answer.isCredentialRefusal()) {
                     next.setIsAttemptOpen(wasOpen);
                 } else if (!isAmbiguous(status)) {
                     next.setState(wasOpen ? State.STATE_IN_DOUBT : State.STATE_FAILED)

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.outbox;
 
-import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 
 /** The outbox's only access to the outside, so that a simulation can replace it. */
@@ -11,14 +10,27 @@ public interface HttpSender {
     /** What the sender knows about one request. */
     sealed interface Result {}
 
-    record Answered(int status) implements Result {}
+    /**
+     * @param retryAfterMs the delay that {@code Retry-After} asks for, or 0
+     * @param hasChallenge whether the response has a {@code WWW-Authenticate} header
+     */
+    record Answered(int status, long retryAfterMs, boolean hasChallenge) implements Result {
+        public Answered(int status) {
+            this(status, 0, false);
+        }
 
-    /** No connection was made, so the receiver did not see the request. */
+        /** Without a challenge, a 403 may be the receiver's decision about this one action. */
+        boolean isCredentialRefusal() {
+            return status == 401 || status == 407 || (status == 403 && hasChallenge);
+        }
+    }
+
+    /** The receiver cannot have read the request body. */
     record NotSent(String reason) implements Result {}
 
     /** The receiver may have run the request. */
     record Unanswered(String reason) implements Result {}
 
     /** Posts {@code jsonBody} at most once. The future never fails, and may complete on any thread. */
-    CompletableFuture<Result> post(URI url, String idempotencyKey, byte[] jsonBody);
+    CompletableFuture<Result> post(Receiver receiver, String idempotencyKey, byte[] jsonBody);
 }

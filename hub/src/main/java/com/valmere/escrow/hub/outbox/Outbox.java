@@ -118,6 +118,7 @@ public final class Outbox {
             Destination destination = action.hasSupplierCharge() ? supplier : webhook;
             if (knownActionIds.add(action.getId()) && destination != null) {
                 destination.queue().addDelivery(new Delivery(action.getId(), 0, 0));
+                applyRetryAfter(destination, action.getProgress());
             }
         }
     }
@@ -147,25 +148,38 @@ public final class Outbox {
         ActionProgress progress = AttemptRules.beginAttempt(
                 action.getProgress(), destination.receiver(), context.loop().getWallTimeMs());
         Runnable onCommitted = progress.getState() == State.STATE_PENDING
-                ? () -> sendRequest(destination.receiver(), action, progress, onFinished)
+                ? () -> sendRequest(destination, action, progress, onFinished)
                 : onFinished;
         commitProgress(action.getId(), action.getRevision(), progress, onCommitted, onFinished);
     }
 
-    private void sendRequest(Receiver receiver, ExternalAction action, ActionProgress progress, Runnable onFinished) {
+    private void sendRequest(
+            Destination destination, ExternalAction action, ActionProgress progress, Runnable onFinished) {
         attemptCounter.accept(1);
         byte[] body = Json.MAPPER.writeValueAsBytes(ActionDocuments.describeRequest(action));
         boolean wasOpen = action.getProgress().getIsAttemptOpen();
         Futures.runAfter(
                 context.loop(),
-                sender.post(receiver.url(), ActionDocuments.getIdempotencyKey(action), body),
-                result -> commitProgress(
-                        action.getId(),
-                        action.getRevision() + 1,
-                        AttemptRules.finishAttempt(progress, wasOpen, result),
-                        onFinished,
-                        onFinished),
+                sender.post(destination.receiver(), ActionDocuments.getIdempotencyKey(action), body),
+                result -> {
+                    ActionProgress next = AttemptRules.finishAttempt(
+                            progress, wasOpen, result, context.loop().getWallTimeMs());
+                    applyRetryAfter(destination, next);
+                    if (result instanceof HttpSender.Answered answer) {
+                        destination.queue().recordAnswer(answer, context.loop().getMonotonicTimeMs());
+                    }
+                    commitProgress(action.getId(), action.getRevision() + 1, next, onFinished, onFinished);
+                },
                 onFinished);
+    }
+
+    /** Pauses all of the receiver's actions, because a rate limit or a maintenance window applies to them all. */
+    private void applyRetryAfter(Destination destination, ActionProgress progress) {
+        long delayMs =
+                Math.min(progress.getRetryAtMs() - context.loop().getWallTimeMs(), AttemptRules.MAX_RETRY_AFTER_MS);
+        if (delayMs > 0) {
+            destination.queue().pauseUntil(context.loop().getMonotonicTimeMs() + delayMs);
+        }
     }
 
     private void commitProgress(

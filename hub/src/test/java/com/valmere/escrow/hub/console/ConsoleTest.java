@@ -68,7 +68,7 @@ class ConsoleTest {
         bridge = new SimulatorHttpBridge(hubs, NodeId.ofHub(1, 1));
     }
 
-    private static CompletableFuture<HttpSender.Result> answerCharge(URI url, String key, byte[] body) {
+    private static CompletableFuture<HttpSender.Result> answerCharge(Receiver receiver, String key, byte[] body) {
         boolean isRejected = new String(body, StandardCharsets.UTF_8).contains("dairy");
         return CompletableFuture.completedFuture(
                 isRejected ? new HttpSender.Answered(422) : new HttpSender.Unanswered("TimeoutException"));

@@ -47,8 +47,8 @@ class OutboxTest {
         store = ScriptedStore.connectStores(simulator, 1).getFirst();
     }
 
-    private CompletableFuture<Result> post(URI url, String key, byte[] body) {
-        requests.add(new Request(url, key, Json.MAPPER.readTree(body)));
+    private CompletableFuture<Result> post(Receiver target, String key, byte[] body) {
+        requests.add(new Request(target.url(), key, Json.MAPPER.readTree(body)));
         maxOpenRequestCount = Math.max(maxOpenRequestCount, ++openRequestCount);
         Result result = receiver.apply(requests.getLast());
         CompletableFuture<Result> future = new CompletableFuture<>();
@@ -120,6 +120,8 @@ class OutboxTest {
         changeOnlyAction("resolve", "{'state':'failed'}");
 
         assertThat(hubs.get("/v1/summary").getLong("failed_action_count")).isZero();
+        assertThat(listActions("failed&is_resolved=false")).isEmpty();
+        assertThat(listActions("failed&is_resolved=true")).hasSize(1);
         assertThat(hubs.get("/v1/summary").getLong("in_doubt_action_count")).isEqualTo(2);
     }
 
@@ -174,7 +176,7 @@ class OutboxTest {
     @Test
     void rejectionAfterALostReplyIsInDoubt() {
         startChain(1, Long.MAX_VALUE);
-        receiver = _ -> requests.size() == 1 ? new Unanswered("reset") : new Answered(401);
+        receiver = _ -> requests.size() == 1 ? new Unanswered("reset") : new Answered(422);
         addCharges("acme", 1, 1);
         simulator.runFor(5_000);
 
@@ -205,6 +207,53 @@ class OutboxTest {
                 .containsAll(listActions("done").stream()
                         .map(action -> action.get("idempotency_key").asString())
                         .toList());
+    }
+
+    @Test
+    void refusedCredentialHoldsTheBacklogUntilItIsAccepted() {
+        startChain(1, 0);
+        receiver = _ -> new Answered(401);
+        addCharges("acme", 1, 200);
+        simulator.runFor(12 * DeliveryQueue.CREDENTIAL_PROBE_INTERVAL_MS);
+        assertThat(listActions("pending")).hasSize(200);
+        assertThat(requests).hasSizeLessThanOrEqualTo(DeliveryQueue.MAX_CONCURRENT_ATTEMPT_COUNT + 12);
+
+        requests.clear();
+        receiver = _ -> new Answered(200);
+        simulator.runFor(2 * DeliveryQueue.CREDENTIAL_PROBE_INTERVAL_MS);
+
+        assertThat(listActions("done")).hasSize(200);
+        assertThat(requests).hasSize(200);
+    }
+
+    @Test
+    void actionThatAlwaysGets401StopsNoOther() {
+        startChain(1, 0);
+        receiver = request -> new Answered(request.body().get("sequence").asInt() <= 5 ? 401 : 200);
+        addCharges("acme", 1, 5);
+        simulator.runFor(20_000);
+
+        addCharges("acme", 6, 10);
+        simulator.runFor(2 * DeliveryQueue.CREDENTIAL_PROBE_INTERVAL_MS);
+
+        assertThat(listActions("done")).hasSize(10);
+    }
+
+    @Test
+    void retryAfterPausesEveryActionOfTheReceiverAcrossAnElection() {
+        startChain(1, 0);
+        receiver = _ -> requests.size() == 1 ? new Answered(429, 60_000, false) : new Answered(200);
+        addCharges("acme", 1, 1);
+        simulator.runFor(1_000);
+        addCharges("acme", 2, 1);
+        simulator.runFor(20_000);
+        simulator.getHost(hubs.awaitLeader(1)).crash();
+        simulator.runFor(35_000);
+        assertThat(requests).hasSize(1);
+
+        simulator.runFor(10_000);
+
+        assertThat(listActions("done")).hasSize(2);
     }
 
     @Test

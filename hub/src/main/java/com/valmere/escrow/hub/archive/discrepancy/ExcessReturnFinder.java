@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,8 @@ public final class ExcessReturnFinder {
     /** The work that is left on the sales of one store. */
     private static final class Backlog {
         final ArrayList<Reversal> unchecked = new ArrayList<>();
+        /** Those whose original seems pruned, and may instead be in history that this node has yet to fetch. */
+        final ArrayList<Reversal> deferred = new ArrayList<>();
         /** The originals that are listed as missing are not in the archive through this position. */
         long searchedPosition;
 
@@ -46,6 +49,7 @@ public final class ExcessReturnFinder {
 
     private final NodeContext context;
     private final ArchiveStorage storage;
+    private final Supplier<CompletableFuture<?>> historyBarrier;
     private final Disk indexDirectory;
     private final TaskQueue rounds = new TaskQueue(1);
     private final Map<Integer, Backlog> backlogByStore = new LinkedHashMap<>();
@@ -54,9 +58,13 @@ public final class ExcessReturnFinder {
     private ReversalIndex index;
     private ExcessReturns excessReturns;
 
-    public ExcessReturnFinder(NodeContext context, ArchiveStorage storage) throws IOException {
+    /** @param historyBarrier completes once {@code storage} has what the ledger had merged at the call, or fails */
+    public ExcessReturnFinder(
+            NodeContext context, ArchiveStorage storage, Supplier<CompletableFuture<?>> historyBarrier)
+            throws IOException {
         this.context = context;
         this.storage = storage;
+        this.historyBarrier = historyBarrier;
         this.indexDirectory = context.disk().openDirectory("archive").openDirectory("reversals");
         startIncarnation();
     }
@@ -100,11 +108,9 @@ public final class ExcessReturnFinder {
         excessReturns = new ExcessReturns();
     }
 
-    /** Takes the stores one after another, so that the check uses one background thread at most. */
     private CompletableFuture<Boolean> runRound() {
-        TaskQueue checks = new TaskQueue(1);
-        return Futures.awaitAll(backlogByStore.entrySet().stream()
-                        .map(entry -> checks.submit(() -> checkStore(entry.getKey(), entry.getValue()))))
+        return checkStores(false)
+                .thenCompose(_ -> checkPrunedSales())
                 .thenApply(_ -> false)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
@@ -116,33 +122,54 @@ public final class ExcessReturnFinder {
                 });
     }
 
-    private CompletableFuture<?> checkStore(int store, Backlog backlog) {
-        List<Reversal> reversals = List.copyOf(backlog.unchecked);
+    private CompletableFuture<?> checkPrunedSales() {
+        boolean hasWork = backlogByStore.entrySet().stream()
+                .anyMatch(entry -> !entry.getValue().deferred.isEmpty()
+                        || storage.getPrunedPosition(entry.getKey()) > entry.getValue().prunedPosition);
+        return hasWork
+                ? historyBarrier.get().thenCompose(_ -> checkStores(true))
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Takes the stores one after another, so that the check uses one background thread at most. */
+    private CompletableFuture<?> checkStores(boolean isArchiveCurrent) {
+        TaskQueue checks = new TaskQueue(1);
+        return Futures.awaitAll(backlogByStore.entrySet().stream()
+                .map(entry -> checks.submit(() -> checkStore(entry.getKey(), entry.getValue(), isArchiveCurrent))));
+    }
+
+    private CompletableFuture<?> checkStore(int store, Backlog backlog, boolean isArchiveCurrent) {
+        ArrayList<Reversal> queue = isArchiveCurrent ? backlog.deferred : backlog.unchecked;
+        List<Reversal> reversals = List.copyOf(queue);
         long position = storage.getPosition(store);
         long prunedPosition = storage.getPrunedPosition(store);
-        boolean isNewlyPruned = prunedPosition > backlog.prunedPosition;
+        boolean isNewlyPruned = isArchiveCurrent && prunedPosition > backlog.prunedPosition;
         boolean needsHistory = isNewlyPruned || !reversals.isEmpty();
         if (!needsHistory && (position == backlog.searchedPosition || !excessReturns.hasOriginals(store))) {
             return CompletableFuture.completedFuture(null);
         }
         List<Extent> newExtents = storage.getExtents(store, backlog.searchedPosition, position);
         List<Extent> history = needsHistory ? storage.getExtents(store, 0, position) : List.of();
-        ReversalChecker checker = new ReversalChecker(store, storage, index, excessReturns);
+        ReversalChecker checker = new ReversalChecker(store, storage, index, excessReturns, isArchiveCurrent);
         return context.loop()
                 .runInBackground(() -> {
                     checker.checkArrivals(newExtents);
-                    checker.checkReversals(reversals, history);
+                    List<Reversal> deferred = checker.checkReversals(reversals, history);
                     if (isNewlyPruned) {
                         checker.removePrunedSales(prunedPosition, history);
                     }
-                    return ExcessReturns.estimateSizeBytes(reversals);
+                    return deferred;
                 })
-                .thenAccept(checkedSizeBytes -> {
-                    uncheckedSizeBytes -= checkedSizeBytes;
-                    backlog.unchecked.subList(0, reversals.size()).clear();
-                    backlog.unchecked.trimToSize();
+                .thenAccept(deferred -> {
+                    uncheckedSizeBytes +=
+                            ExcessReturns.estimateSizeBytes(deferred) - ExcessReturns.estimateSizeBytes(reversals);
+                    queue.subList(0, reversals.size()).clear();
+                    queue.trimToSize();
+                    backlog.deferred.addAll(deferred);
                     backlog.searchedPosition = position;
-                    backlog.prunedPosition = prunedPosition;
+                    if (isNewlyPruned) {
+                        backlog.prunedPosition = prunedPosition;
+                    }
                 });
     }
 }

@@ -20,7 +20,7 @@ public record MergedHistoryBarrier(
     private static final long CATCH_UP_TIMEOUT_MS = 2_500;
 
     /** Fails if the archive does not get there in time, except for history that only a partitioned store has. */
-    CompletableFuture<?> awaitMergedHistory() {
+    public CompletableFuture<?> awaitMergedHistory() {
         int shard = context.id().group();
         LedgerQuery query = LedgerQuery.newBuilder()
                 .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))

@@ -27,17 +27,31 @@ import org.jspecify.annotations.Nullable;
  * of a missing one are in {@code excessReturns}, and move to the index when it arrives.
  *
  * <p>Every method is idempotent, so a failed call can be repeated. Blocking, for one thread at a time.
+ *
+ * @param isArchiveCurrent whether the archive has caught up with the ledger since the reversals arrived. Only then is a
+ *     sale pruned if it is absent and its till's pruned sequences reach it: sequences need not rise with positions.
  */
-record ReversalChecker(int store, ArchiveStorage storage, ReversalIndex index, ExcessReturns excessReturns) {
+record ReversalChecker(
+        int store, ArchiveStorage storage, ReversalIndex index, ExcessReturns excessReturns, boolean isArchiveCurrent) {
     /** About 250 reversals of one sale. It keeps a page of the list within one message. */
     private static final long MAX_SALE_SIZE_BYTES = 128 << 10;
 
-    /** Records {@code reversals}, and checks their originals. {@code history} must be all of the store's extents. */
-    void checkReversals(List<Reversal> reversals, List<Extent> history) throws IOException {
+    /**
+     * Records {@code reversals}, and checks their originals. {@code history} must be all of the store's extents.
+     *
+     * @return those that must be checked again once the archive is current
+     */
+    List<Reversal> checkReversals(List<Reversal> reversals, List<Extent> history) throws IOException {
         Map<Identity, List<Reversal>> received = groupByOriginal(reversals);
-        for (Identity missing : checkOriginals(received.keySet(), history, received)) {
+        OriginalSearch search = checkOriginals(received.keySet(), history, received);
+        for (Identity missing : search.getMissing()) {
             excessReturns.updateExcess(collectReversals(missing, null, Map.of(), received));
         }
+        return isArchiveCurrent
+                ? List.of()
+                : search.getPruned().stream()
+                        .flatMap(identity -> received.getOrDefault(identity, List.of()).stream())
+                        .toList();
     }
 
     /** Checks the missing originals that have arrived in {@code newExtents}. */
@@ -52,8 +66,7 @@ record ReversalChecker(int store, ArchiveStorage storage, ReversalIndex index, E
         index.deletePagesThrough(store, prunedPosition);
     }
 
-    /** Returns the {@code identities} that are missing from {@code extents}. */
-    private Set<Identity> checkOriginals(
+    private OriginalSearch checkOriginals(
             Collection<Identity> identities, List<Extent> extents, Map<Identity, List<Reversal>> received)
             throws IOException {
         OriginalSearch search = new OriginalSearch(storage, identities);
@@ -63,8 +76,10 @@ record ReversalChecker(int store, ArchiveStorage storage, ReversalIndex index, E
                 checkPage(entry.getKey(), entry.getValue(), received);
             }
         });
-        search.getPruned().forEach(identity -> excessReturns.removeExcess(new OriginalSale(store, identity)));
-        return search.getMissing();
+        if (isArchiveCurrent) {
+            search.getPruned().forEach(identity -> excessReturns.removeExcess(new OriginalSale(store, identity)));
+        }
+        return search;
     }
 
     private void checkPage(Page page, List<RecordedOperation> originals, Map<Identity, List<Reversal>> received)

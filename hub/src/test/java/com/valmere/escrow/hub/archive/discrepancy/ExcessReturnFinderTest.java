@@ -21,12 +21,14 @@ import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,7 @@ class ExcessReturnFinderTest {
     private final Simulator simulator = new Simulator(1, 1);
     private final SimulatedHost host = simulator.getHost(NodeId.ofHub(1, 1));
     private final Disk indexDirectory = host.getDisk().openDirectory("archive/reversals");
+    private CompletableFuture<?> historyBarrier = CompletableFuture.completedFuture(null);
     private ArchiveStorage storage;
     private ExcessReturnFinder finder;
 
@@ -49,7 +52,7 @@ class ExcessReturnFinderTest {
     void startFinder() throws IOException {
         NodeContext context = host.start();
         storage = new ArchiveStorage(context);
-        finder = new ExcessReturnFinder(context, storage);
+        finder = new ExcessReturnFinder(context, storage, () -> historyBarrier);
     }
 
     @Test
@@ -134,6 +137,28 @@ class ExcessReturnFinderTest {
         assertThat(checkReturn(4, missingSequence))
                 .map(excess -> excess.getReversals(0).getOriginalSequence())
                 .containsExactlyInAnyOrder(retainedSequence, missingSequence);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefillingNodeFindsARetainedSaleWhoseSequenceIsBelowThePrunedOnes(boolean precedesPrunedBlock) {
+        List<Reversal> returns = List.of(createReturn(2, 0, 0), createReturn(3, 0, 0));
+        checkReversals(precedesPrunedBlock ? returns : List.of());
+        archiveSales(BLOCK_SALE_COUNT + 1);
+        simulator.await(storage.pruneHistory(1, BLOCK_SALE_COUNT));
+        historyBarrier = CompletableFuture.failedFuture(new UnavailableException("still fetching"));
+        assertThatThrownBy(() -> checkReversals(precedesPrunedBlock ? List.of() : returns))
+                .hasMessageContaining("still fetching");
+
+        BlockEncoder encoder = new BlockEncoder(1, storage.getPosition(1));
+        encoder.add(createSale(storage.getPosition(1) + 1, 0));
+        simulator.await(storage.append(encoder.finish(encoder.getLastPosition())));
+        historyBarrier = CompletableFuture.completedFuture(null);
+
+        assertThat(listExcessReturns())
+                .singleElement()
+                .returns(true, ExcessReturn::getIsOriginalFound)
+                .returns(List.of(1L), ExcessReturn::getQuantitiesList);
     }
 
     @Test
@@ -221,15 +246,19 @@ class ExcessReturnFinderTest {
     }
 
     private void archiveSales(int count) {
-        Operation sale = new Operation.Sale(List.of(new Line(0, 1, Line.NO_PRICE)), Operation.NO_ACCOUNT, 0, 0, null);
         while (storage.getPosition(1) < count) {
             BlockEncoder encoder = new BlockEncoder(1, storage.getPosition(1));
             for (long position = storage.getPosition(1) + 1; position <= count && !encoder.isFull(); position++) {
-                TillRequest request = new TillRequest(new Identity("t", position), sale, null, null);
-                encoder.add(new RecordedOperation(position, position, Mode.CONNECTED, request, null));
+                encoder.add(createSale(position, position));
             }
             simulator.await(storage.append(encoder.finish(encoder.getLastPosition())));
         }
+    }
+
+    private static RecordedOperation createSale(long position, long sequence) {
+        Operation sale = new Operation.Sale(List.of(new Line(0, 1, Line.NO_PRICE)), Operation.NO_ACCOUNT, 0, 0, null);
+        TillRequest request = new TillRequest(new Identity("t", sequence), sale, null, null);
+        return new RecordedOperation(position, position, Mode.CONNECTED, request, null);
     }
 
     private List<ExcessReturn> checkReturn(int store, long originalSequence) {
