@@ -20,7 +20,7 @@ import java.util.BitSet;
 final class Accounts {
     private final EscrowTable table;
     private final Sessions sessions;
-    private final Grants grants;
+    private final Refills refills;
     private final WatchedKeys watchedKeys;
     private final Records records;
     private final Restores restores;
@@ -35,7 +35,7 @@ final class Accounts {
     Accounts(
             EscrowTable table,
             Sessions sessions,
-            Grants grants,
+            Refills refills,
             WatchedKeys watchedKeys,
             Records records,
             Restores restores,
@@ -43,7 +43,7 @@ final class Accounts {
             Settings settings) {
         this.table = table;
         this.sessions = sessions;
-        this.grants = grants;
+        this.refills = refills;
         this.watchedKeys = watchedKeys;
         this.records = records;
         this.restores = restores;
@@ -92,7 +92,7 @@ final class Accounts {
             watchedKeys.touchIfNeeded(account);
             Session homeStore = sessions.find(command.getHomeStores(row));
             if (homeStore != null) {
-                grants.refillSlice(account, homeStore);
+                refills.refillSlice(account, homeStore);
             }
             appliedCount++;
             totalPoints = Quantities.add(totalPoints, command.getPoints(row));
@@ -108,7 +108,7 @@ final class Accounts {
             result = Decision.Result.RESULT_EXPIRED;
         } else if (createIfAbsent(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;
-            grants.refillSlice(table.get(intent.getKey()), session);
+            refills.refillSlice(table.get(intent.getKey()), session);
         } else {
             result = Decision.Result.RESULT_ALREADY_EXISTS;
         }

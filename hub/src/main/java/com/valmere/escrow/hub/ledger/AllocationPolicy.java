@@ -1,139 +1,77 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.ledger.table.Demand;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.wire.ReclaimPolicy;
 
 /**
- * Decides how large slices should be. It changes nothing, and no promise depends on its answers: they set only how
- * often a sale waits or is falsely refused, and how much a cut puts at stake. journal/allocation.md has the
- * measurements behind the constants.
+ * Decides each store's share of what no stock record assigns to a store: unlocated stock, points and gift cards. It changes
+ * nothing, and no promise depends on its answers: they set only how often a sale waits or is falsely refused, and how
+ * much a cut puts at stake. journal/allocation.md has the measurements behind the constants.
  */
-final class AllocationPolicy {
-    /** An item that is stocked by an adjustment alone may be a flash sale, so more of it stays in the pool. */
-    private static final long LAUNCH_RESERVE_PER_STORE = 20;
-
-    private static final int SURPLUS_BUDGET_DIVISOR = 2;
-    private static final int SCARCE_BUDGET_DIVISOR = 10;
-
-    /** An item is scarce when the last minute's rate, seen in enough reports, would sell it out within this time. */
-    private static final double SCARCE_HORIZON_MINUTES = 60;
-
-    private static final double SCARCE_MIN_REPORT_COUNT = 20;
-
-    /** Before this, an item's demand is too new to tell an ordinary item from a flash sale. */
-    private static final double MIN_WINDOW_MS = 600_000;
-
-    private static final double COVER_MS = 2 * Demand.DAY_MS;
-
-    /** For a slow seller, chance matters more than the rate. */
-    private static final double MARGIN_LINE_COUNT = 8;
-
-    private static final double GRAMS_PER_LINE = 800;
-
-    /** Limits how far a few early sales are extrapolated. */
-    private static final double MAX_EXTRAPOLATION = 64;
-
+record AllocationPolicy(
+        Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock, int shardCount) {
+    /** This part of unlocated stock stays in the pool, for borrows and for a store that opens later. */
+    private static final int RESERVE_DIVISOR = 32;
+    /** A store that sells one unit of an item probably has about this many more on its shelf. */
+    private static final double SHELF_UNITS_PER_SOLD_UNIT = 8;
     /** Bounds the memory that account slices take on a store node. */
     private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
 
     private static final int MAX_STORES_PER_ACCOUNT = 4;
 
-    private enum SupplyLevel {
-        UNKNOWN,
-        SURPLUS,
-        SCARCE
+    /** Returns whether {@link RationingPolicy} sizes the item's slices. Commands of version 1 ration every item. */
+    boolean isRationed(Item item) {
+        return settings.isVersion1()
+                || item.isLaunch()
+                || (item.getUnassigned() > item.getLocated()
+                        && rationing.sellOutDetector().isFlashSale(item));
     }
 
-    private final Sessions sessions;
-    private final LedgerClock clock;
-    private final int shardCount;
-
-    AllocationPolicy(Sessions sessions, LedgerClock clock, int shardCount) {
-        this.sessions = sessions;
-        this.clock = clock;
-        this.shardCount = shardCount;
+    /** Returns how many of the item's unassigned units should be in slices, if it is not rationed. */
+    static long getBudget(Item item) {
+        return item.getUnassigned() - item.getUnassigned() / RESERVE_DIVISOR;
     }
 
     /** Returns the slice that every store gets of an item of whose demand nothing is known. */
     long getEvenShare(Item item) {
-        long unitsPerStore = item.getBalance() / sessions.getOpenStoreCount();
-        if (unitsPerStore < 2) {
+        return isRationed(item) ? rationing.getEvenShare(item) : getBudget(item) / sessions.getOpenStoreCount();
+    }
+
+    /** Returns how many stores should get one unit more than {@link #getEvenShare}. */
+    int getExtraUnitCount(Item item) {
+        return isRationed(item) ? 0 : (int) (getBudget(item) % sessions.getOpenStoreCount());
+    }
+
+    /** Returns what the store should hold beyond its own goods. Demand for points and gift cards is unknown. */
+    long getTarget(Escrow escrow, Session session) {
+        if (!(escrow instanceof Item item) || item.getUnassigned() == 0) {
             return 0;
         }
-        long reserve = item.getImported() > 0 ? 0 : LAUNCH_RESERVE_PER_STORE;
-        long surplusShare = (unitsPerStore - reserve) / SURPLUS_BUDGET_DIVISOR;
-        return Math.max(1, Math.max(unitsPerStore / SCARCE_BUDGET_DIVISOR, surplusShare));
-    }
-
-    /** Returns the slice that the store should keep for future sales. Demand for points and gift cards is unknown. */
-    long getTarget(Escrow escrow, Session session) {
-        return escrow instanceof Item item ? getItemTarget(item, session) : 0;
-    }
-
-    /** Returns what to add, from the pool, to the slice of a store that has just used the key. */
-    long getRefill(Escrow escrow, Session session) {
-        if (escrow instanceof Item item) {
-            long held = item.getHeld(session);
-            long target = getItemTarget(item, session);
-            return 2 * held < target ? target - held : 0;
+        if (isRationed(item)) {
+            return rationing.getTarget(item, session);
         }
-        // Points follow the member: a store where they were earned gets the pool, once that is worth a directive.
+        // The split starts even, and follows demand as sales accumulate. No term depends on the speed of trading.
+        double budget = (double) getBudget(item);
+        double priorUnits = budget / SHELF_UNITS_PER_SOLD_UNIT;
+        double units = item.getDemand().getUnits(session) + priorUnits / sessions.getOpenStoreCount();
+        return (long) (budget * units / (item.getDemand().getTotal() + priorUnits));
+    }
+
+    /** Returns what to add to a store's slice of an account or a gift card. Points follow the member. */
+    long getBalanceRefill(Escrow escrow, Session session) {
+        // A store where points were earned gets the pool, once that is worth a directive.
         boolean isPoolLarge = escrow.getPool() >= Math.ceilDiv(escrow.getBalance(), 4);
         return isPoolLarge && acceptsBalanceSlice(escrow, session) ? escrow.getPool() : 0;
     }
 
-    /** Returns whether slices far above their targets should be recalled. True once per tenth of the stock at most. */
-    boolean shouldTrim(Item item) {
-        return item.getBalance() < item.getTrimBalance() - item.getTrimBalance() / 10
-                && !item.hasFlag(Escrow.Flag.PINNED)
-                && (double) item.getTotalHeld() > 1.75 * (double) getBudget(item, getSupplyLevel(item));
-    }
-
-    /** Returns how much of a partitioned store's slice may be granted again, once the reclaim delay has passed. */
-    long getReclaimable(Escrow escrow, Session session, ReclaimPolicy reclaimPolicy) {
+    /** Returns how much of a partitioned store's exclusive part may be granted again, after the reclaim delay. */
+    long getReclaimable(Escrow escrow, Session session) {
         // A blocked item is never backordered.
-        long held = escrow.hasFlag(Escrow.Flag.BLOCKED) ? 0 : escrow.getHeld(session);
-        return switch (reclaimPolicy) {
-            case RECLAIM_POLICY_FULL -> held;
-            case RECLAIM_POLICY_FORECAST -> Math.max(0, held - forecastSales(escrow, session));
+        long exclusive = escrow.hasFlag(Escrow.Flag.BLOCKED) ? 0 : escrow.getExclusive(session);
+        return switch (settings.getReclaimPolicy()) {
+            case RECLAIM_POLICY_FULL -> exclusive;
+            case RECLAIM_POLICY_FORECAST -> Math.max(0, exclusive - forecastSales(escrow, session));
             case RECLAIM_POLICY_NONE, UNRECOGNIZED -> 0;
-        };
-    }
-
-    private long getItemTarget(Item item, Session session) {
-        Demand demand = item.getDemand();
-        SupplyLevel supplyLevel = getSupplyLevel(item);
-        int storeCount = sessions.getOpenStoreCount();
-        long budget = getBudget(item, supplyLevel);
-        double lineQuantity = item.hasFlag(Escrow.Flag.WEIGHED) ? GRAMS_PER_LINE : 1;
-        double units = demand.getUnits(session);
-        double cover = units * Math.min(MAX_EXTRAPOLATION, COVER_MS / demand.getWindowMs(clock.getElapsedMs()));
-        // Until demand is known, a prior of one line per store keeps the first to sell from taking the whole budget.
-        double priorUnits = lineQuantity * (supplyLevel == SupplyLevel.SURPLUS ? 1 : storeCount);
-        double fairShare = (double) budget * units / (demand.getTotal() + priorUnits);
-        long floor = budget < storeCount ? 0 : Math.max(1, budget / storeCount / 4);
-        return Math.max(floor, (long) Math.min(cover + MARGIN_LINE_COUNT * lineQuantity, fairShare));
-    }
-
-    private SupplyLevel getSupplyLevel(Item item) {
-        Demand demand = item.getDemand();
-        long nowMs = clock.getElapsedMs();
-        if (demand.getUnitsInLastMinute(nowMs) * SCARCE_HORIZON_MINUTES > (double) item.getBalance()
-                && demand.getReportsInLastMinute(nowMs) >= SCARCE_MIN_REPORT_COUNT) {
-            return SupplyLevel.SCARCE;
-        }
-        return demand.getWindowMs(nowMs) < MIN_WINDOW_MS ? SupplyLevel.UNKNOWN : SupplyLevel.SURPLUS;
-    }
-
-    /** Returns what all slices of the item should add up to, at most. */
-    private long getBudget(Item item, SupplyLevel supplyLevel) {
-        long balance = Math.max(0, item.getBalance());
-        return switch (supplyLevel) {
-            case SCARCE -> balance / SCARCE_BUDGET_DIVISOR;
-            case UNKNOWN -> getEvenShare(item) * sessions.getOpenStoreCount();
-            case SURPLUS -> balance / SURPLUS_BUDGET_DIVISOR;
         };
     }
 

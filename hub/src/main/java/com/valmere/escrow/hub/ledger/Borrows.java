@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.Borrower;
 import com.valmere.escrow.hub.wire.LedgerImage;
@@ -21,16 +22,24 @@ final class Borrows {
 
     private final Sessions sessions;
     private final Grants grants;
+    private final Recalls recalls;
     private final AllocationPolicy policy;
-    private final SoldOutMarkers soldOutMarkers;
+    private final Denials denials;
     private final LedgerClock clock;
     private final Long2ObjectSortedMap<Int2ObjectLinkedOpenHashMap<Borrower>> queues = new Long2ObjectAVLTreeMap<>();
 
-    Borrows(Sessions sessions, Grants grants, AllocationPolicy policy, SoldOutMarkers markers, LedgerClock clock) {
+    Borrows(
+            Sessions sessions,
+            Grants grants,
+            Recalls recalls,
+            AllocationPolicy policy,
+            Denials denials,
+            LedgerClock clock) {
         this.sessions = sessions;
         this.grants = grants;
+        this.recalls = recalls;
         this.policy = policy;
-        this.soldOutMarkers = markers;
+        this.denials = denials;
         this.clock = clock;
     }
 
@@ -59,10 +68,10 @@ final class Borrows {
             List<Borrower> ready = new ArrayList<>(queue.values());
             // A recall in flight may empty a slice that looks sufficient, so its store waits for the release.
             ready.removeIf(borrower -> isBeingRecalled(escrow, getSession(borrower)));
-            if (getTotalShortage(escrow, ready) <= escrow.getPool()) {
-                grantInOrder(escrow, ready, 0);
-            } else {
-                serveScarceKey(escrow, ready);
+            List<Borrower> waiting =
+                    getTotalShortage(escrow, ready) <= escrow.getPool() ? grantInOrder(escrow, ready, 0) : ready;
+            if (!waiting.isEmpty()) {
+                serveScarceKey(escrow, waiting);
             }
         }
         if (queue.isEmpty()) {
@@ -80,8 +89,7 @@ final class Borrows {
             return true;
         }
         if (session.isRetiring() || getAgeTicks(borrower) >= BORROW_TIMEOUT_TICKS) {
-            session.getDirectives()
-                    .addDenial(escrow.getKey(), Math.min(escrow.getHeld(session), borrower.getQuantity() - 1));
+            denials.denyLateBorrow(escrow, session, borrower.getQuantity());
             return true;
         }
         return false;
@@ -89,24 +97,25 @@ final class Borrows {
 
     private void serveScarceKey(Escrow escrow, List<Borrower> ready) {
         Supply supply = grants.getSupply(escrow);
-        long obtainable = supply.getObtainable(escrow.getBalance());
+        long obtainable = supply.obtainable();
         List<Borrower> servable = new ArrayList<>();
         long totalQuantity = 0;
         for (Borrower borrower : ready) {
             if (borrower.getQuantity() > obtainable) {
-                denyBorrow(escrow, borrower, obtainable);
-            } else if (borrower.getQuantity() <= obtainable - supply.unresponsiveHeld()) {
+                denials.denyBorrow(escrow, getSession(borrower), borrower.getQuantity(), obtainable);
+                removeBorrower(borrower);
+            } else if (borrower.getQuantity() <= obtainable - supply.unresponsiveExclusive()) {
                 // One that depends on a silent store keeps waiting, but holds up nobody.
                 servable.add(borrower);
                 totalQuantity = Quantities.add(totalQuantity, borrower.getQuantity());
             }
         }
         // Reclaim only what would still be missing if every responsive store released its whole slice.
-        long backedQuantity = escrow.getBalance() - supply.partitionedHeld() - supply.unresponsiveHeld();
+        long backedQuantity = escrow.getBalance() - supply.partitionedExclusive() - supply.unresponsiveExclusive();
         long reclaimed = Math.clamp(totalQuantity - backedQuantity, 0, supply.reclaimable());
         List<Borrower> waiting = grantInOrder(escrow, servable, reclaimed);
         if (!waiting.isEmpty()) {
-            recallFor(escrow, waiting, escrow.getPool() + reclaimed + supply.expectedRelease());
+            recallFor(escrow, waiting, escrow.getPool() + reclaimed + supply.expectedPool());
         }
     }
 
@@ -116,12 +125,14 @@ final class Borrows {
         for (int i = 0; i < borrowers.size(); i++) {
             Borrower borrower = borrowers.get(i);
             long shortage = getShortage(escrow, borrower);
-            if (shortage > escrow.getPool() + reclaimable) {
+            Session session = getSession(borrower);
+            if (shortage > grants.getGrantable(escrow, session, reclaimable)) {
                 return borrowers.subList(i, borrowers.size());
             }
-            Session session = getSession(borrower);
             laterShortage -= shortage;
-            long surplus = Math.min(policy.getTarget(escrow, session), escrow.getPool() - shortage - laterShortage);
+            long surplus = Math.min(
+                    policy.getTarget(escrow, session),
+                    grants.getGrantable(escrow, session, 0) - shortage - laterShortage);
             grants.grantUnits(escrow, session, shortage + Math.max(0, surplus), reclaimable);
             removeBorrower(borrower);
         }
@@ -129,31 +140,43 @@ final class Borrows {
     }
 
     private void recallFor(Escrow escrow, List<Borrower> waiting, long expectedSupply) {
-        long missing = getTotalShortage(escrow, waiting) - expectedSupply;
-        if (missing <= 0) {
-            return;
-        }
+        List<Session> liveHolders = sessions.getHolders(escrow);
+        liveHolders.removeIf(holder -> !holder.isLive());
         Borrower first = waiting.getFirst();
         Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
         List<Session> idleHolders = new ArrayList<>();
         List<Session> laterBorrowers = new ArrayList<>();
-        for (Session holder : sessions.getHolders(escrow)) {
-            if (holder.isLive() && holder.getStore() != first.getStore()) {
+        for (Session holder : liveHolders) {
+            if (holder.getStore() != first.getStore()) {
                 (queue.containsKey(holder.getStore()) ? laterBorrowers : idleHolders).add(holder);
             }
         }
-        // Stores have often sold what the shard thinks they hold, so ask for more the longer the first has waited.
-        long requested = Math.min(missing, Quantities.LIMIT >> BORROW_TIMEOUT_TICKS) << (1 + getAgeTicks(first));
-        long recalled = requested - grants.recallQuantity(escrow, idleHolders, requested);
-        grants.recallQuantity(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
+        long missing = getTotalShortage(escrow, waiting) - expectedSupply;
+        if (missing > 0) {
+            // Stores have often sold what the shard thinks they hold, so ask for more the longer the first has waited.
+            long requested = Math.min(missing, Quantities.LIMIT >> BORROW_TIMEOUT_TICKS) << (1 + getAgeTicks(first));
+            long recalled = requested - recalls.refillPool(escrow, idleHolders, requested);
+            recalls.refillPool(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
+        }
+        // Without standby parts, whatever refills the pool frees the same headroom.
+        if (escrow instanceof Item item && item.mayHaveStandby()) {
+            long expectedHeadroom = grants.getHeadroom(item) + recalls.getExpectedRelease(item, liveHolders);
+            long requested = Math.max(0, getTotalGrowth(item, waiting) - expectedHeadroom);
+            long recalled = requested - recalls.recallSlices(item, idleHolders, requested);
+            recalls.recallSlices(
+                    item, laterBorrowers, getTotalGrowth(item, List.of(first)) - expectedHeadroom - recalled);
+        }
     }
 
-    private void denyBorrow(Escrow escrow, Borrower borrower, long obtainable) {
-        Session session = getSession(borrower);
-        if (obtainable > 0 || !soldOutMarkers.markIfItem(escrow, session)) {
-            session.getDirectives().addDenial(escrow.getKey(), Math.max(obtainable, escrow.getHeld(session)));
+    /** Returns how much serving the borrowers would enlarge their slices. */
+    private long getTotalGrowth(Escrow escrow, List<Borrower> borrowers) {
+        long total = 0;
+        for (Borrower borrower : borrowers) {
+            total = Quantities.add(
+                    total,
+                    Math.max(0, getShortage(escrow, borrower) - Grants.getPromotable(escrow, getSession(borrower))));
         }
-        removeBorrower(borrower);
+        return total;
     }
 
     private long getTotalShortage(Escrow escrow, List<Borrower> borrowers) {
@@ -165,11 +188,11 @@ final class Borrows {
     }
 
     private long getShortage(Escrow escrow, Borrower borrower) {
-        return Math.max(0, borrower.getQuantity() - escrow.getHeld(getSession(borrower)));
+        return Math.max(0, borrower.getQuantity() - escrow.getExclusive(getSession(borrower)));
     }
 
     private static boolean isBeingRecalled(Escrow escrow, Session session) {
-        return session.getDirectives().findRecall(escrow.getKey()) != null;
+        return session.getDirectives().hasRecallOrDemotion(escrow.getKey());
     }
 
     private long getAgeTicks(Borrower borrower) {

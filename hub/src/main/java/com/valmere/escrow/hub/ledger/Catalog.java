@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -25,16 +26,18 @@ final class Catalog {
     private final Sessions sessions;
     private final Grants grants;
     private final AllocationPolicy policy;
+    private final FoundLimitPublisher foundLimits;
     private final List<ItemLabel> labels = new ArrayList<>();
     private final Object2IntOpenHashMap<String> indexByCanonicalSku = new Object2IntOpenHashMap<>();
     private final LongSortedSet blockedKeys = new LongAVLTreeSet();
     private boolean hasEverBlocked;
 
-    Catalog(EscrowTable table, Sessions sessions, Grants grants, AllocationPolicy policy) {
+    Catalog(EscrowTable table, Sessions sessions, Grants grants, FoundLimitPublisher foundLimits) {
         this.table = table;
         this.sessions = sessions;
         this.grants = grants;
-        this.policy = policy;
+        this.policy = grants.policy();
+        this.foundLimits = foundLimits;
     }
 
     @Nullable
@@ -68,11 +71,24 @@ final class Catalog {
         for (int index = firstIndex; index < endIndex; index++) {
             Item item = table.getItem(index);
             item.setInitialShare(policy.getEvenShare(item), grantees.size());
+            spreadExtraUnits(item, grantees);
             item.setTrimBalance(item.getBalance());
         }
         for (Session session : grantees) {
             session.getSharedItems().set(firstIndex, endIndex);
             session.getDirectives().addCatalogPages(firstIndex, endIndex);
+        }
+        foundLimits.publishRange(firstIndex, endIndex);
+    }
+
+    /** Gives the remainder of an even split to consecutive stores, which differ from item to item. */
+    private void spreadExtraUnits(Item item, List<Session> grantees) {
+        int count = Math.min(policy.getExtraUnitCount(item), grantees.size());
+        if (count > 0) {
+            int firstIndex = Math.floorMod(HashCommon.murmurHash3(item.getKey()), grantees.size());
+            int lastIndex = (firstIndex + count - 1) % grantees.size();
+            item.setExtraUnitStores(
+                    grantees.get(firstIndex).getStore(), grantees.get(lastIndex).getStore(), count);
         }
     }
 
@@ -89,8 +105,9 @@ final class Catalog {
                 continue;
             }
             // The initial share takes no memory, so prefer it while it is still about the right size.
-            long initialShare = item.getInitialShare();
-            boolean fits = initialShare <= Math.min(2 * share, item.getPool()) && share <= 2 * initialShare;
+            long initialShare = item.getInitialShare(session);
+            boolean fits = initialShare <= Math.min(2 * share, grants.getGrantable(item, session, 0))
+                    && share <= 2 * initialShare;
             if (fits && !item.hasCell(session)) {
                 item.addInitialShare(session);
             } else {
@@ -111,7 +128,7 @@ final class Catalog {
         CatalogPage.Builder page = createPage(firstIndex, endIndex);
         for (int index = firstIndex; index < endIndex; index++) {
             page.addSlices(
-                    session.getSharedItems().get(index) ? table.getItem(index).getInitialShare() : 0);
+                    session.getSharedItems().get(index) ? table.getItem(index).getInitialShare(session) : 0);
         }
         return page;
     }

@@ -4,167 +4,109 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
- * Moves units between a key's pool and its slices, under the grant rule: a grant keeps both
- * {@code live slices <= balance} and {@code all slices - balance <= oversell_limit}.
+ * Enlarges slices, under the grant rule. A grant keeps two invariants:
  *
- * <p>A grant from the pool meets both at once. A reclaim meets them by staying within {@link Supply#reclaimable}.
+ * <ol>
+ *   <li>{@code exclusive parts of live stores <= balance}, by taking exclusive units only from the pool or from {@link Supply#reclaimable}.
+ *   <li>{@code all slices - balance <= oversell_limit}, by enlarging a slice only within the {@linkplain #getHeadroom headroom}.
+ * </ol>
  */
-final class Grants {
-    /** After this, others stop counting on a recall. */
-    private static final int RECALL_TIMEOUT_TICKS = 3;
+record Grants(Sessions sessions, AllocationPolicy policy, Recalls recalls, Settings settings, WorkCounts workCounts) {
+    /** Returns how much all slices together may still grow. It is negative after a removal, or a lower limit. */
+    long getHeadroom(Escrow escrow) {
+        return escrow.getBalance() + getOversellLimit(escrow) - escrow.getTotalHeld();
+    }
 
-    private record Candidate(Session session, long surplus) {}
-
-    private final Sessions sessions;
-    private final AllocationPolicy policy;
-    private final LedgerClock clock;
-    private final Settings settings;
-    private final WorkCounts workCounts;
-
-    Grants(Sessions sessions, AllocationPolicy policy, LedgerClock clock, Settings settings, WorkCounts workCounts) {
-        this.sessions = sessions;
-        this.policy = policy;
-        this.clock = clock;
-        this.settings = settings;
-        this.workCounts = workCounts;
+    /** The limit also keeps a rolling storm, in which each store that got reclaimed units is cut off next, from reselling them. */
+    long getOversellLimit(Escrow escrow) {
+        return settings.forbidsOversell() ? 0 : escrow.getOversellLimit();
     }
 
     Supply getSupply(Escrow escrow) {
         List<Session> liveHolders = new ArrayList<>();
         long partitionedHeld = 0;
+        long partitionedExclusive = 0;
         long reclaimable = 0;
-        long unresponsiveHeld = 0;
-        long expectedRelease = 0;
+        long unresponsiveExclusive = 0;
+        long expectedPool = 0;
         for (Session holder : sessions.getHolders(escrow)) {
-            long held = escrow.getHeld(holder);
+            long exclusive = escrow.getExclusive(holder);
             if (!holder.isLive()) {
-                partitionedHeld = Quantities.add(partitionedHeld, held);
+                partitionedHeld = Quantities.add(partitionedHeld, escrow.getHeld(holder));
+                partitionedExclusive = Quantities.add(partitionedExclusive, exclusive);
                 if (holder.isReclaimable()) {
-                    reclaimable = Quantities.add(
-                            reclaimable, policy.getReclaimable(escrow, holder, settings.getReclaimPolicy()));
+                    reclaimable = Quantities.add(reclaimable, policy.getReclaimable(escrow, holder));
                 }
                 continue;
             }
             liveHolders.add(holder);
-            DirectiveQueue.Recall recall = holder.getDirectives().findRecall(escrow.getKey());
-            if (recall != null && clock.getTickCount() - recall.tick() >= RECALL_TIMEOUT_TICKS) {
-                unresponsiveHeld = Quantities.add(unresponsiveHeld, held);
-            } else if (recall != null) {
-                expectedRelease = Quantities.add(expectedRelease, Math.max(0, held - recall.keptQuantity()));
+            if (recalls.isOverdue(escrow, holder)) {
+                unresponsiveExclusive = Quantities.add(unresponsiveExclusive, exclusive);
+            } else {
+                expectedPool = Quantities.add(expectedPool, exclusive - Recalls.getExpectedExclusive(escrow, holder));
             }
         }
+        long limit = getOversellLimit(escrow);
+        long obtainable = escrow.getBalance() + Math.min(reclaimable - partitionedExclusive, limit - partitionedHeld);
         return new Supply(
-                liveHolders, partitionedHeld, limitOversell(escrow, reclaimable), unresponsiveHeld, expectedRelease);
+                liveHolders,
+                partitionedHeld,
+                partitionedExclusive,
+                Math.min(reclaimable, limit),
+                obtainable,
+                unresponsiveExclusive,
+                expectedPool);
     }
 
-    /** Grants {@code quantity}, of which up to {@code reclaimable} may come from partitioned stores' slices. */
+    /** Returns the most that the store's exclusive part may grow by now, if {@code reclaimable} units are reclaimed. */
+    long getGrantable(Escrow escrow, Session session, long reclaimable) {
+        return Math.min(
+                escrow.getPool() + reclaimable, getPromotable(escrow, session) + Math.max(0, getHeadroom(escrow)));
+    }
+
+    /** Enlarges the store's exclusive part, from its own standby part first. */
     void grantUnits(Escrow escrow, Session session, long quantity, long reclaimable) {
-        if (quantity <= 0 || quantity > escrow.getPool() + reclaimable || !session.acceptsGrants()) {
+        if (quantity <= 0 || quantity > getGrantable(escrow, session, reclaimable) || !session.acceptsGrants()) {
             throw new IllegalStateException("key " + escrow.getKey() + ": cannot grant " + quantity + " to store "
-                    + session.getStore() + " with pool " + escrow.getPool() + " and reclaimable " + reclaimable);
+                    + session.getStore() + " with pool " + escrow.getPool() + ", reclaimable " + reclaimable
+                    + " and headroom " + getHeadroom(escrow));
         }
-        session.addHeld(escrow, quantity);
-        session.getDirectives().addGrant(escrow.getKey(), quantity);
+        long promoted = Math.min(quantity, getPromotable(escrow, session));
+        session.changeSlice(escrow, quantity - promoted, -promoted);
+        if (promoted > 0) {
+            session.getDirectives().addPromotion(escrow.getKey(), promoted);
+        }
+        if (quantity > promoted) {
+            session.getDirectives().addGrant(escrow.getKey(), quantity - promoted);
+        }
         workCounts.grantCount++;
     }
 
-    /** Grants as much of {@code quantity} as the pool has. */
+    /** Grants as much of {@code quantity} as needs no reclaim. */
     void grantFromPool(Escrow escrow, Session session, long quantity) {
-        long granted = Math.min(quantity, escrow.getPool());
-        if (granted > 0 && session.acceptsGrants()) {
+        if (quantity <= 0 || !session.acceptsGrants()) {
+            return;
+        }
+        long granted = Math.min(quantity, getGrantable(escrow, session, 0));
+        if (granted > 0) {
             grantUnits(escrow, session, granted, 0);
         }
     }
 
-    /** Tops up the slice of a store that has just used the key, unless others wait for the pool. */
-    void refillSlice(Escrow escrow, Session session) {
-        if (escrow.hasFlag(Escrow.Flag.WATCHED)
-                || escrow.hasFlag(Escrow.Flag.PARKED)
-                || escrow.hasFlag(Escrow.Flag.BLOCKED)) {
-            return;
-        }
-        if (escrow instanceof Item item) {
-            trimIfNeeded(item);
-        }
-        if (escrow.getPool() > 0) {
-            grantFromPool(escrow, session, policy.getRefill(escrow, session));
+    /** Adds as much of {@code quantity} to the store's standby part as the headroom allows. */
+    void grantStandby(Item item, Session session, long quantity) {
+        long granted = Math.min(quantity, getHeadroom(item));
+        if (granted > 0 && session.acceptsGrants() && session.hasStockRecords()) {
+            session.changeSlice(item, granted, granted);
+            session.getDirectives().addStandbyGrant(item.getKey(), granted);
+            workCounts.grantCount++;
         }
     }
 
-    /** Tops every store up to the even share of an item that has new stock. */
-    void allocateByPolicy(Item item) {
-        item.setFlag(Escrow.Flag.PINNED, false);
-        long share = policy.getEvenShare(item);
-        for (Session session : sessions.getGrantees()) {
-            grantFromPool(item, session, share - item.getHeld(session));
-        }
-    }
-
-    /** Splits {@code quantity}, or as much of it as the pool has, over the live stores. */
-    void allocateEvenly(Item item, long quantity) {
-        item.setFlag(Escrow.Flag.PINNED, true);
-        List<Session> grantees = sessions.getGrantees();
-        long total = Math.clamp(item.getPool(), 0, quantity);
-        for (int i = 0; i < grantees.size(); i++) {
-            grantFromPool(item, grantees.get(i), total / grantees.size() + (i < total % grantees.size() ? 1 : 0));
-        }
-    }
-
-    /** Has a live store release what it holds above {@code keptQuantity}, unless a recall in flight does that. */
-    void recallSlice(Escrow escrow, Session session, long keptQuantity) {
-        DirectiveQueue.Recall pendingRecall = session.getDirectives().findRecall(escrow.getKey());
-        if (pendingRecall == null || pendingRecall.keptQuantity() > keptQuantity) {
-            session.getDirectives().addRecall(escrow.getKey(), keptQuantity);
-            workCounts.recallCount++;
-        }
-    }
-
-    /**
-     * Recalls at least {@code quantity}, from the holders furthest above their targets first. Each releases at least
-     * half, so that a slice is recalled a logarithmic number of times.
-     *
-     * @return what the holders could not cover
-     */
-    long recallQuantity(Escrow escrow, List<Session> holders, long quantity) {
-        List<Candidate> candidates = new ArrayList<>();
-        for (Session holder : holders) {
-            if (holder.getDirectives().findRecall(escrow.getKey()) == null) {
-                candidates.add(new Candidate(holder, escrow.getHeld(holder) - policy.getTarget(escrow, holder)));
-            }
-        }
-        candidates.sort(Comparator.comparingLong(Candidate::surplus).reversed());
-
-        long remaining = quantity;
-        for (int i = 0; i < candidates.size() && remaining > 0; i++) {
-            Session holder = candidates.get(i).session();
-            long held = escrow.getHeld(holder);
-            long keptQuantity = Math.clamp(held - remaining, 0, held / 2);
-            recallSlice(escrow, holder, keptQuantity);
-            remaining -= held - keptQuantity;
-        }
-        return Math.max(0, remaining);
-    }
-
-    private void trimIfNeeded(Item item) {
-        if (item.getBalance() > item.getTrimBalance()) {
-            item.setTrimBalance(item.getBalance());
-        } else if (policy.shouldTrim(item)) {
-            item.setTrimBalance(item.getBalance());
-            for (Session holder : sessions.getHolders(item)) {
-                long target = policy.getTarget(item, holder);
-                if (holder.isLive() && item.getHeld(holder) > 2 * target) {
-                    recallSlice(item, holder, target);
-                }
-            }
-        }
-    }
-
-    /** Keeps a rolling storm, in which each store that got reclaimed units is cut off next, from reselling them. */
-    private static long limitOversell(Escrow escrow, long reclaimable) {
-        return Math.min(reclaimable, escrow.getOversellLimit());
+    static long getPromotable(Escrow escrow, Session session) {
+        return Math.max(0, escrow.getStandby(session));
     }
 }

@@ -17,7 +17,8 @@ record ItemCommands(
         EscrowTable table,
         Catalog catalog,
         Sessions sessions,
-        Grants grants,
+        Refills refills,
+        FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
         Records records,
         DemandTokens demandTokens,
@@ -47,18 +48,24 @@ record ItemCommands(
             } else {
                 completeLabel(item, row);
             }
-            item.setImported(row.getStock());
-            item.addBalance(row.getStock(), clock.getElapsedMs());
-            if (item.getIndex() < firstNewIndex) {
-                grants.allocateByPolicy(item);
-                watchedKeys.touchIfNeeded(item);
-            }
+            addImportedStock(item, row.getStock(), item.getIndex() >= firstNewIndex);
             appliedCount++;
             totalStock = Quantities.add(totalStock, row.getStock());
         }
         catalog.publishItems(firstNewIndex);
         records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS, appliedCount, totalStock);
         return Results.ofImport(command.getRowsCount(), appliedCount);
+    }
+
+    private void addImportedStock(Item item, long stock, boolean isNew) {
+        item.addBalance(stock, clock.getElapsedMs());
+        if (isNew) {
+            item.setImported(stock);
+            return;
+        }
+        foundLimits.publishAfter(item, () -> item.setImported(stock));
+        refills.allocateByPolicy(item);
+        watchedKeys.touchIfNeeded(item);
     }
 
     private boolean canTakeUnit(Item item, Unit unit) {
@@ -92,7 +99,7 @@ record ItemCommands(
                     continue;
                 }
                 if (isRefillPass) {
-                    grants.refillSlice(item, session);
+                    refills.refillSlice(item, session);
                     appliedCount++;
                 } else if (demandTokens.claimRow(item.getIndex(), session.getStore(), fencingToken)) {
                     item.getDemand().setDailyRate(session, command.getUnitsPerDay(row), clock.getElapsedMs());
@@ -137,8 +144,11 @@ record ItemCommands(
         }
         if (command.hasOversellLimit() && fencingToken >= label.getOversellLimitToken()) {
             label.setOversellLimitToken(fencingToken);
-            item.setOversellLimit(
-                    Math.clamp(command.getOversellLimit(), Item.DEFAULT_OVERSELL_LIMIT, Quantities.LIMIT));
+            long limit = Math.clamp(command.getOversellLimit(), Item.DEFAULT_OVERSELL_LIMIT, Quantities.LIMIT);
+            foundLimits.publishAfter(item, () -> item.setOversellLimit(limit));
+            if (item.mayHaveStandby()) {
+                watchedKeys.markForReview(item);
+            }
         }
         if (command.hasBlocked() && fencingToken >= label.getBlockedToken()) {
             label.setBlockedToken(fencingToken);

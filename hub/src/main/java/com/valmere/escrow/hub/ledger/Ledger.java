@@ -87,6 +87,10 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
+        // A replica of version 1 would misread the sums of version 2.
+        if (shard.settings.isVersion1() && report.getFormatVersion() > FormatVersion.V1) {
+            return false;
+        }
         return shard.reportMerger.changesState(report) || shard.divergences.hasNewDivergence(report);
     }
 
@@ -102,6 +106,9 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setCursorFingerprint(session.getCursorFingerprint())
                 .setMergedPosition(session.getMergedPosition())
                 .setLedgerIndex(getAppliedIndex());
+        if (!shard.settings.isVersion1()) {
+            reply.setFormatVersion(FormatVersion.CURRENT);
+        }
         StoreSeed seed = shard.rebuilds.findSeed(session);
         if (seed != null) {
             reply.setSeed(seed);
@@ -196,6 +203,12 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     private Directive fillDirective(PendingDirective pending, Session session) {
         Directive directive = pending.getDirective();
+        if (directive.hasFoundLimits()) {
+            int firstIndex = directive.getFoundLimits().getFirstIndex();
+            return directive.toBuilder()
+                    .setFoundLimits(shard.foundLimits.createPage(firstIndex, pending.getFoundLimitCount()))
+                    .build();
+        }
         if (!directive.hasCatalogPage()) {
             return directive;
         }

@@ -19,6 +19,7 @@ import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
@@ -61,7 +62,10 @@ final class LedgerQueries {
             case LIST_PARKED_ACCOUNTS -> listParkedAccounts(query.getListParkedAccounts());
             case LIST_OVERCOMMITTED_ITEMS -> listOvercommittedItems(query.getListOvercommittedItems());
             case LIST_SKUS -> listSkus(query.getListSkus());
-            case LIST_STORE_SLICES -> listStoreSlices(query.getListStoreSlices());
+            case LIST_STORE_SLICES ->
+                listStoreItems(query.getListStoreSlices(), (item, store) -> item.getHeld(store) > 0);
+            case LIST_STORE_STOCK -> listStoreItems(query.getListStoreStock(), Item::isCarriedBy);
+            case LIST_RECOUNTS -> listRecounts(query.getListRecounts());
             case LIST_COMPENSATIONS ->
                 result.addAllCompensations(getRecordPage(query.getListCompensations(), records.compensations));
             case LIST_DISCREPANCIES ->
@@ -71,7 +75,7 @@ final class LedgerQueries {
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
-            case LIST_STORE_STOCK, LIST_RECOUNTS, KIND_NOT_SET -> {}
+            case KIND_NOT_SET -> {}
         }
     }
 
@@ -90,12 +94,14 @@ final class LedgerQueries {
     }
 
     private void countLaggingStores(long ledgerIndex) {
-        result.setLaggingStoreCount((int) shard.sessions.getAll().stream()
+        int laggingCount = (int) shard.sessions.getAll().stream()
                 .filter(session -> session.isLive()
                         && session.getDirectives().getPending().stream()
                                 .limit(1)
                                 .anyMatch(directive -> directive.getLedgerIndex() <= ledgerIndex))
-                .count());
+                .count();
+        // A pass that is due may have a directive for any store.
+        result.setLaggingStoreCount(Math.max(laggingCount, shard.rebalancer.hasRequestThrough(ledgerIndex) ? 1 : 0));
     }
 
     /** The cursor is a store number. */
@@ -118,13 +124,13 @@ final class LedgerQueries {
     }
 
     private void listOvercommittedItems(Page page) {
-        LongStream indexes = shard.watchedKeys
-                .getAll()
-                .mapToObj(table::get)
-                .filter(escrow -> escrow instanceof Item && escrow.isOvercommitted())
-                .mapToLong(escrow -> ((Item) escrow).getIndex())
-                .filter(index -> index >= page.getAfter())
-                .sorted();
+        int firstIndex = Math.clamp(page.getAfter(), 0, table.getItemCount());
+        int endIndex = shard.overcommittedItems.refreshFrom(firstIndex);
+        if (endIndex < table.getItemCount()) {
+            result.setNext(endIndex);
+        }
+        LongStream indexes = shard.overcommittedItems.getIndexes().get(firstIndex, endIndex).stream()
+                .mapToLong(offset -> (long) firstIndex + offset);
         listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
     }
 
@@ -133,17 +139,50 @@ final class LedgerQueries {
         result.setCatalogPage(shard.catalog.createPage(firstIndex, endPage(page, firstIndex, table.getItemCount())));
     }
 
-    private void listStoreSlices(StorePage storePage) {
+    /** The cursor has a store in its high half, and an item's index in its low half. */
+    private void listRecounts(StorePage storePage) {
+        Page page = storePage.getPage();
+        for (Session session : shard.sessions.getAll()) {
+            long firstCursor = (long) session.getStore() << 32;
+            if (storePage.getStore() != 0 && storePage.getStore() != session.getStore()) {
+                continue;
+            }
+            BitSet indexes = session.getRecountItems();
+            int firstIndex = Math.clamp(page.getAfter() - firstCursor, 0, table.getItemCount());
+            for (int index = indexes.nextSetBit(firstIndex); index >= 0; index = indexes.nextSetBit(index + 1)) {
+                if (result.getRecountsCount() == page.getLimit()) {
+                    result.setNext(firstCursor + index);
+                    return;
+                }
+                addRecount(table.getItem(index), session);
+            }
+        }
+    }
+
+    private void addRecount(Item item, Session session) {
+        ItemLabel label = shard.catalog.getLabel(item);
+        result.addRecountsBuilder()
+                .setStore(session.getStore())
+                .setSku(label.getSku())
+                .setName(label.getName())
+                .setUnit(label.getUnit())
+                .setStock(item.getStock(session))
+                .setFound(shard.stockRecords.getFoundStock(item, session).getKept());
+    }
+
+    private void listStoreItems(StorePage storePage, BiPredicate<Item, Session> isListed) {
         Session session = shard.sessions.find(storePage.getStore());
         if (session == null) {
             return;
         }
         listIndexes(storePage.getPage(), table.getItemCount(), index -> {
             Item item = table.getItem(index);
-            if (item.getHeld(session) > 0) {
+            if (isListed.test(item, session)) {
                 result.addStoreSlicesBuilder()
                         .setSku(shard.catalog.getLabel(item).getSku())
-                        .setHeld(item.getHeld(session));
+                        .setHeld(item.getHeld(session))
+                        .setExclusive(item.getExclusive(session))
+                        .setStock(item.getStock(session));
             }
         });
     }
@@ -220,7 +259,9 @@ final class LedgerQueries {
                 .setSold(item.getSold())
                 .setHeld(item.getTotalHeld())
                 .setCompensated(item.getCompensated())
-                .setOversellLimit(item.getOversellLimit())
+                .setOversellLimit(shard.grants.getOversellLimit(item))
+                .setExclusive(item.getTotalExclusive())
+                .setUnlocated(item.getUnlocated())
                 .setBlocked(item.hasFlag(Escrow.Flag.BLOCKED))
                 .setImported(item.getImported())
                 .setAdjusted(item.getAdjusted())
@@ -230,8 +271,11 @@ final class LedgerQueries {
     private void addItemWithSlices(Item item) {
         addItem(item);
         for (Session session : shard.sessions.getAll()) {
-            result.addSlices(SliceView.newBuilder()
-                    .setStore(session.getStore())
+            SliceView.Builder slice = SliceView.newBuilder().setExclusive(item.getExclusive(session));
+            if (item.isCarriedBy(session)) {
+                slice.setStock(item.getStock(session));
+            }
+            result.addSlices(slice.setStore(session.getStore())
                     .setHeld(item.getHeld(session))
                     .setMode(session.getMode())
                     .setHasAppliedDirectives(session.hasAppliedDirectives()));
@@ -250,9 +294,10 @@ final class LedgerQueries {
 
     private LedgerSummary createSummary() {
         long overcommittedKeyCount = shard.watchedKeys
-                .getAll()
-                .filter(key -> table.get(key).isOvercommitted())
-                .count();
+                        .getAll()
+                        .filter(key -> !Keys.isItem(key) && table.get(key).isOvercommitted())
+                        .count()
+                + shard.overcommittedItems.refreshAndCount();
         OpenActions openActions = shard.records.actions.getOpenActions();
         return LedgerSummary.newBuilder()
                 .setSettings(shard.settings.getValues())

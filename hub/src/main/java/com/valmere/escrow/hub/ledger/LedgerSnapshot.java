@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Snapshot;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,7 +14,6 @@ import java.util.List;
 
 /** A shard at one index. The format is the version, the table's pages, then a length-prefixed {@link LedgerImage}. */
 final class LedgerSnapshot implements Snapshot {
-    private static final int FORMAT_VERSION = 1;
 
     private final EscrowTable table;
     private final EscrowTable frozenTable;
@@ -29,10 +29,13 @@ final class LedgerSnapshot implements Snapshot {
     static void restore(Shard shard, InputStream input) throws IOException {
         DataInputStream data = new DataInputStream(input);
         int version = data.readInt();
-        if (version != FORMAT_VERSION) {
-            throw new IOException("the ledger snapshot has version " + version + ", expected " + FORMAT_VERSION);
+        switch (version) {
+            case FormatVersion.V1 -> shard.table.readVersion1From(data);
+            case FormatVersion.CURRENT -> shard.table.readFrom(data);
+            default ->
+                throw new IOException(
+                        "the ledger snapshot has version " + version + ", expected 1 to " + FormatVersion.CURRENT);
         }
-        shard.table.readFrom(data);
         LedgerImage image = LedgerImage.parseDelimitedFrom(data);
         shard.records.file.restoreImage(image.getRecordFile());
         shard.restoreFrom(image);
@@ -41,7 +44,7 @@ final class LedgerSnapshot implements Snapshot {
     @Override
     public void writeTo(OutputStream output) throws IOException {
         DataOutputStream data = new DataOutputStream(output);
-        data.writeInt(FORMAT_VERSION);
+        data.writeInt(FormatVersion.CURRENT);
         frozenTable.writeTo(data);
         image.writeDelimitedTo(data);
     }

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
@@ -27,8 +28,11 @@ record ReportMerger(
         Sessions sessions,
         SessionCommands sessionCommands,
         Accounts accounts,
-        Grants grants,
+        Refills refills,
+        Counts counts,
+        SellOutDetector sellOutDetector,
         Borrows borrows,
+        Denials denials,
         Settlement settlement,
         WatchedKeys watchedKeys,
         Records records,
@@ -140,10 +144,18 @@ record ReportMerger(
         return report.getEpoch() == session.getEpoch()
                 && session.getCursor() == session.getMergedPosition()
                 && report.getAppliedDirective() <= session.getDirectives().getAppliedNumber()
-                && report.getBorrowsCount() == 0;
+                && report.getBorrowsCount() == 0
+                && !lacksStockRecords(report, session);
+    }
+
+    private static boolean lacksStockRecords(Report report, Session session) {
+        return report.getFormatVersion() > FormatVersion.V1 && !session.hasStockRecords();
     }
 
     private void mergeStagedReports(Session session, Report lastReport) {
+        if (lacksStockRecords(lastReport, session)) {
+            counts.stockRecords().sendAllRecords(session);
+        }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
         sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective());
@@ -163,6 +175,7 @@ record ReportMerger(
             claimedKeys.addAll(watchedKeys.getTouched());
             sessionCommands.sendFenceDirectives(session, lastReport.getCatalogSize());
         }
+        counts.foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
 
         for (Report report : reports) {
@@ -174,7 +187,7 @@ record ReportMerger(
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
         // Otherwise a recovery that lapses once would leave the slices that its cut emptied to a borrow each.
-        cancelledKeys.longStream().filter(Keys::isItem).forEach(key -> grants.refillSlice(table.get(key), session));
+        cancelledKeys.longStream().filter(Keys::isItem).forEach(key -> refills.refillSlice(table.get(key), session));
         sessions.markForReview(session);
     }
 
@@ -185,20 +198,12 @@ record ReportMerger(
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
         boolean isOverdrawn =
                 sum.overdraft > 0 || (sum.spent > 0 && sum.spent > escrow.getHeld(session) + sum.retained);
-        if (heldChange != 0) {
-            session.addHeld(escrow, heldChange);
+        if (heldChange != 0 || sum.standbyChange != 0) {
+            session.changeSlice(escrow, heldChange, sum.standbyChange);
         }
         accounts.addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
         if (escrow instanceof Item item) {
-            long sold = sum.spent + sum.overdraft - sum.unsold;
-            item.addSold(sold);
-            if (sold > 0) {
-                item.getDemand().addSales(session, sold, clock.getElapsedMs());
-            }
-            // Hours of backlog would make an ordinary item look like a flash sale, and shrink its slices everywhere.
-            if (sold > 0 && !isBacklog) {
-                item.getDemand().addRecentSales(sold, clock.getElapsedMs());
-            }
+            applyItemSum(item, session, sum, isBacklog);
         }
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
@@ -207,13 +212,37 @@ record ReportMerger(
         return escrow;
     }
 
+    private void applyItemSum(Item item, Session session, KeySum sum, boolean isBacklog) {
+        long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
+        item.addSold(sold);
+        if (sold > 0) {
+            item.getDemand().addSales(session, sold, clock.getElapsedMs());
+        }
+        // Hours of backlog would make an ordinary item look like a flash sale, and shrink its slices everywhere.
+        if (sold > 0 && !isBacklog) {
+            sellOutDetector.addRecentSales(item, sold);
+        }
+        if (sum.isCarried) {
+            long received = sum.retained + counts.applyStockSums(item, session, sum);
+            if (received > 0) {
+                refills.grantOwnGoods(item, session, received);
+            }
+        }
+    }
+
     /** Runs right after the key's sums, while its row is in the CPU cache. */
     private void refillIfUsed(Escrow escrow, Session session, KeySum sum, boolean isNewEpoch) {
-        // A release alone is no use of the key: a refill would undo the recall.
+        // A refill after a mere release would undo the recall.
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
         // A long cut touches far more accounts than items, and they can wait for their next purchase.
         if (isUsed && (!isNewEpoch || Keys.isItem(sum.key))) {
-            grants.refillSlice(escrow, session);
+            refills.refillSlice(escrow, session);
+        }
+        // The review of a watched item gives the released units to those that wait for them.
+        if (escrow instanceof Item item
+                && (sum.released > 0 || sum.standbyChange != 0)
+                && !item.hasFlag(Escrow.Flag.WATCHED)) {
+            refills.requestPassIfPlanned(item);
         }
     }
 
@@ -233,7 +262,7 @@ record ReportMerger(
         workCounts.borrowCount++;
         Escrow escrow = table.find(borrow.getKey());
         if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
-            session.getDirectives().addDenial(borrow.getKey(), 0);
+            denials.denyUnknownKey(borrow.getKey(), session);
         } else if (borrow.getQuantity() > 0) {
             borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity());
             watchedKeys.markForReview(escrow);

@@ -66,6 +66,9 @@ final class ReportValidator implements Consumer<KeySum> {
     public void accept(KeySum sum) {
         checkField(table.isValidKey(sum.key), "key", sum.key);
         requireQuantity("sum", sum.spent | sum.credited | sum.retained | sum.released | sum.overdraft | sum.unsold);
+        requireQuantity("found", sum.found | sum.uncountedFound | (sum.found - sum.uncountedFound));
+        requireQuantity(
+                "signed sum", Math.abs(sum.standbyChange) | Math.abs(sum.stockChange) | Math.abs(sum.countedStock));
         checkField(sum.retained <= sum.credited, "retained", sum.retained);
     }
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Holder;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.hub.wire.SessionView;
@@ -27,6 +28,7 @@ final class Session implements Holder {
     private final int store;
     private final DirectiveQueue directives;
     private final BitSet sharedItems = new BitSet();
+    private final BitSet recountItems = new BitSet();
     private final List<Report> stagedReports = new ArrayList<>();
 
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
@@ -36,6 +38,8 @@ final class Session implements Holder {
     private long lastFenceDirective;
     private long partitionedAtMs;
     private long firstConnectedAtMs;
+    private boolean hasStockRecords;
+    private int firstStaleFoundLimit;
     private boolean isReclaimable;
     private boolean isRetiring;
     private boolean isRetired;
@@ -164,8 +168,52 @@ final class Session implements Holder {
         return accountSliceCount;
     }
 
-    /** Changes the store's slice. A release never takes it below 0. */
-    void addHeld(Escrow escrow, long quantity) {
+    /** Returns whether the store is at format version 2, and has been sent its stock records and found limits. */
+    boolean hasStockRecords() {
+        return hasStockRecords;
+    }
+
+    void setHasStockRecords(boolean value) {
+        hasStockRecords = value;
+        firstStaleFoundLimit = 0;
+    }
+
+    /** Records that the store may lack the found limits of the items from {@code firstIndex} on. */
+    void markFoundLimitsStale(int firstIndex) {
+        firstStaleFoundLimit = Math.min(firstStaleFoundLimit, firstIndex);
+    }
+
+    int takeFirstStaleFoundLimit() {
+        int firstIndex = firstStaleFoundLimit;
+        firstStaleFoundLimit = Integer.MAX_VALUE;
+        return firstIndex;
+    }
+
+    /** Returns the indexes of the items whose stock record at this store is known to be wrong. */
+    BitSet getRecountItems() {
+        return recountItems;
+    }
+
+    boolean holdsSlice(Escrow escrow) {
+        return escrow.getHeld(this) > 0 || escrow.getStandby(this) != 0;
+    }
+
+    /** Changes the store's slice by {@code quantity}, and its standby part by {@code standbyQuantity}. */
+    void changeSlice(Escrow escrow, long quantity, long standbyQuantity) {
+        long oldStandby = escrow.getStandby(this);
+        if (!(escrow instanceof Item item) || (oldStandby == 0 && standbyQuantity == 0)) {
+            addHeld(escrow, quantity);
+            return;
+        }
+        // The shard may have dropped the slice that the store reports on, and then no promotion is in flight.
+        boolean isDropped = isRetired || item.getHeld(this) + quantity < 0;
+        addHeld(item, quantity);
+        long minStandby = isDropped ? 0 : -Quantities.LIMIT;
+        item.setStandby(this, Math.clamp(oldStandby + standbyQuantity, minStandby, item.getHeld(this)));
+    }
+
+    /** A release never takes the slice below 0. */
+    private void addHeld(Escrow escrow, long quantity) {
         long oldHeld = escrow.getHeld(this);
         long held = Math.max(0, Quantities.add(oldHeld, quantity));
         if (held == oldHeld) {
@@ -259,6 +307,9 @@ final class Session implements Holder {
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
+                .setHasStockRecords(hasStockRecords)
+                .setFirstStaleFoundLimit(firstStaleFoundLimit)
+                .setRecountItems(UnsafeByteOperations.unsafeWrap(recountItems.toByteArray()))
                 .setAccountSliceCount(accountSliceCount)
                 .setChargedSizeBytes(chargedSizeBytes)
                 .setReservedSizeBytes(reservedSizeBytes)
@@ -289,6 +340,9 @@ final class Session implements Holder {
         chargedSizeBytes = image.getChargedSizeBytes();
         reservedSizeBytes = image.getReservedSizeBytes();
         sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
+        hasStockRecords = image.getHasStockRecords();
+        firstStaleFoundLimit = image.getFirstStaleFoundLimit();
+        recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
         stagedReports.addAll(image.getStagedReportsList());
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
     }

@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.wire.Retirement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A session's life: opening, acknowledging directives, the fence, expiry and retirement. */
 record SessionCommands(
@@ -37,21 +38,26 @@ record SessionCommands(
     void acknowledgeDirectives(Session session, long appliedDirective) {
         for (Directive directive : session.getDirectives().acknowledge(appliedDirective)) {
             // A recall that released nothing is in no sum, but borrowers and claims wait for it.
-            for (long key : directive.getRecall().getKeysList()) {
-                Escrow escrow = table.get(key);
-                if (escrow.hasFlag(Escrow.Flag.WATCHED)) {
-                    watchedKeys.markForReview(escrow);
-                }
-            }
+            reviewWatchedKeys(directive.getRecall());
+            reviewWatchedKeys(directive.getDemotion());
             if (directive.hasRetirement()) {
                 session.finishRetirement();
             }
         }
     }
 
+    private void reviewWatchedKeys(KeyQuantities entries) {
+        for (int i = 0; i < entries.getKeysCount(); i++) {
+            Escrow escrow = table.get(entries.getKeys(i));
+            if (escrow.hasFlag(Escrow.Flag.WATCHED)) {
+                watchedKeys.markForReview(escrow);
+            }
+        }
+    }
+
     /**
      * Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. Returns
-     * the keys of the cancelled grants.
+     * the keys whose slices the cancelled directives would have changed.
      */
     LongList fenceSession(Session session, long epoch) {
         LongList cancelledKeys = new LongArrayList();
@@ -60,14 +66,27 @@ record SessionCommands(
         sessions.notifyStore(session.getStore());
         for (PendingDirective pending : session.getDirectives().cancelAll()) {
             Directive directive = pending.getDirective();
-            cancelGrant(session, directive.getGrant());
+            cancelGrant(session, directive.getGrant(), 1, 0);
+            cancelGrant(session, directive.getStandbyGrant(), 1, 1);
+            cancelGrant(session, directive.getPromotion(), 0, -1);
             cancelledKeys.addAll(directive.getGrant().getKeysList());
+            if (session.hasStockRecords()) {
+                Stream.of(
+                                directive.getStandbyGrant(),
+                                directive.getPromotion(),
+                                directive.getRecall(),
+                                directive.getDemotion())
+                        .forEach(entries -> cancelledKeys.addAll(entries.getKeysList()));
+            }
+            if (directive.hasFoundLimits()) {
+                session.markFoundLimitsStale(directive.getFoundLimits().getFirstIndex());
+            }
             for (int i = 0; i < pending.getCatalogPageSize(); i++) {
                 Item item = table.getItem(directive.getCatalogPage().getFirstIndex() + i);
                 item.cancelInitialShare(session);
                 watchedKeys.touchIfNeeded(item);
             }
-            if (directive.hasDecision()) {
+            if (directive.hasDecision() || directive.hasRecordCorrections()) {
                 session.getDirectives().add(directive.toBuilder());
             }
         }
@@ -137,6 +156,7 @@ record SessionCommands(
     void restartSession(Session session, long epoch) {
         session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
+        session.setHasStockRecords(false);
         session.beginEpoch(epoch);
         expireSession(session);
         dropSlices(session, true);
@@ -149,10 +169,11 @@ record SessionCommands(
         watchedKeys.touchHeldBy(session);
     }
 
-    private void cancelGrant(Session session, KeyQuantities grant) {
+    /** Undoes a directive that added each quantity, times these factors, to the slice and to its standby part. */
+    private void cancelGrant(Session session, KeyQuantities grant, int sliceFactor, int standbyFactor) {
         for (int i = 0; i < grant.getKeysCount(); i++) {
             Escrow escrow = table.get(grant.getKeys(i));
-            session.addHeld(escrow, -grant.getQuantities(i));
+            session.changeSlice(escrow, -sliceFactor * grant.getQuantities(i), -standbyFactor * grant.getQuantities(i));
             watchedKeys.touchIfNeeded(escrow);
         }
     }
@@ -171,7 +192,7 @@ record SessionCommands(
     }
 
     private static void dropSlice(Session session, Escrow escrow) {
-        session.addHeld(escrow, -escrow.getHeld(session));
+        session.changeSlice(escrow, -escrow.getHeld(session), -escrow.getStandby(session));
     }
 
     private static void sendRetirement(Session session) {

@@ -17,6 +17,7 @@ final class Sessions {
     private final List<Session> sessions = new ArrayList<>();
     private @Nullable Session[] sessionByStore = new Session[0];
     private int openStoreCount;
+    private boolean mustKeepDirectiveOrder;
 
     /** Stores whose session the current command changed. */
     private final BitSet touchedStores = new BitSet();
@@ -29,7 +30,8 @@ final class Sessions {
     }
 
     Session add(int store) {
-        Session session = new Session(store, new DirectiveQueue(clock, () -> notifyStore(store)));
+        Session session =
+                new Session(store, new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)));
         if (store >= sessionByStore.length) {
             sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
         }
@@ -71,19 +73,29 @@ final class Sessions {
         return sessions.stream().filter(Session::acceptsGrants).toList();
     }
 
-    /** Returns the sessions with a nonzero slice of {@code escrow}. */
+    /** Returns the sessions with a nonzero slice of {@code escrow}, or a promotion in flight. */
     List<Session> getHolders(Escrow escrow) {
-        List<Session> holders = new ArrayList<>();
-        if (escrow.getTotalHeld() == 0) {
-            return holders;
+        if (escrow.getTotalHeld() == 0 && escrow.getTotalStandby() == 0) {
+            return new ArrayList<>();
         }
-        if (escrow.hasImplicitSlices()) {
-            holders.addAll(sessions);
-        } else {
-            escrow.forEachCellStore(store -> holders.add(get(store)));
-        }
-        holders.removeIf(session -> escrow.getHeld(session) == 0);
+        List<Session> holders = getPossibleHolders(escrow);
+        holders.removeIf(session -> !session.holdsSlice(escrow));
         return holders;
+    }
+
+    /** Returns every session that holds or carries {@code escrow}, and maybe others. */
+    List<Session> getPossibleHolders(Escrow escrow) {
+        if (escrow.hasImplicitSlices()) {
+            return new ArrayList<>(sessions);
+        }
+        List<Session> holders = new ArrayList<>(escrow.getCellCount());
+        escrow.forEachCellStore(store -> holders.add(get(store)));
+        return holders;
+    }
+
+    /** While false, a command's entries of one kind share a directive even if other kinds lie between them. */
+    void setMustKeepDirectiveOrder(boolean value) {
+        mustKeepDirectiveOrder = value;
     }
 
     /** Has {@link #finishCommand} look at the session. */
@@ -100,7 +112,7 @@ final class Sessions {
     void finishCommand() {
         for (int store = touchedStores.nextSetBit(0); store >= 0; store = touchedStores.nextSetBit(store + 1)) {
             Session session = get(store);
-            session.getDirectives().closeDirective();
+            session.getDirectives().closeDirectives();
             if (session.finishRecoveryIfSettled()) {
                 updatedStores.set(store);
             }

@@ -84,6 +84,10 @@ final class Settings {
         formatVersion = image.hasFormatVersion() ? image.getFormatVersion() : FormatVersion.V1;
     }
 
+    boolean forbidsOversell() {
+        return getReclaimPolicy() == ReclaimPolicy.RECLAIM_POLICY_NONE;
+    }
+
     long getFoundLimit() {
         return values.getFoundLimit();
     }

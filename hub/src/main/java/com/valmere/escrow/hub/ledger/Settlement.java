@@ -16,7 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Turns deficits into compensations. A key is in <em>deficit</em> when its live slices exceed its balance, or its
+ * Turns deficits into compensations. A key is in <em>deficit</em> when the exclusive parts of live stores exceed its balance, or its
  * balance is below {@code -debt}.
  *
  * <p>The store whose report reveals a deficit opens a claim. If recalls clear the deficit, there was no overrun.
@@ -40,15 +40,15 @@ final class Settlement {
 
     private final EscrowTable table;
     private final Sessions sessions;
-    private final Grants grants;
+    private final Recalls recalls;
     private final Catalog catalog;
     private final Records records;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
-    Settlement(EscrowTable table, Sessions sessions, Grants grants, Catalog catalog, Records records) {
+    Settlement(EscrowTable table, Sessions sessions, Recalls recalls, Catalog catalog, Records records) {
         this.table = table;
         this.sessions = sessions;
-        this.grants = grants;
+        this.recalls = recalls;
         this.catalog = catalog;
         this.records = records;
     }
@@ -105,13 +105,22 @@ final class Settlement {
 
     /** Recalls from the recovering stores alone if that can clear the deficit, and else from every live store. */
     private void recallForDeficit(Escrow escrow, List<Session> liveHolders) {
+        // Spent standby leaves a small deficit on most items of a long cut. Recalling every exclusive part would make
+        // the chain borrow them all.
+        if (escrow instanceof Item item && item.mayHaveStandby() && item.getBalance() > 0) {
+            long expectedExclusive = liveHolders.stream()
+                    .mapToLong(holder -> Recalls.getExpectedExclusive(item, holder))
+                    .sum();
+            recalls.refillPool(item, liveHolders, expectedExclusive - item.getBalance());
+            return;
+        }
         List<Session> connectedHolders = liveHolders.stream()
                 .filter(holder -> holder.getMode() == SessionMode.SESSION_MODE_CONNECTED)
                 .toList();
         boolean mustRecallAll = isInDeficit(escrow, connectedHolders);
         for (Session holder : liveHolders) {
             if (mustRecallAll || holder.getMode() == SessionMode.SESSION_MODE_RECOVERY) {
-                grants.recallSlice(escrow, holder, 0);
+                recalls.lowerExclusive(escrow, holder, 0);
             }
         }
     }
@@ -145,13 +154,15 @@ final class Settlement {
     }
 
     private static boolean isInDeficit(Escrow escrow, List<Session> liveHolders) {
-        long liveHeld = liveHolders.stream().mapToLong(escrow::getHeld).sum();
-        return liveHeld > Math.max(0, escrow.getBalance()) || escrow.getOverrun() > 0;
+        long liveExclusive =
+                liveHolders.stream().mapToLong(escrow::getExclusive).sum();
+        return liveExclusive > Math.max(0, escrow.getBalance()) || escrow.getOverrun() > 0;
     }
 
+    /** Returns the live sessions with an exclusive part. */
     private List<Session> getLiveHolders(Escrow escrow) {
         List<Session> holders = sessions.getHolders(escrow);
-        holders.removeIf(holder -> !holder.isLive());
+        holders.removeIf(holder -> !holder.isLive() || escrow.getExclusive(holder) == 0);
         return holders;
     }
 

@@ -2,12 +2,14 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.protocol.wire.Report;
+import java.util.stream.IntStream;
 
 /** One shard's replicated state: its parts, and the order in which a command runs through them. */
 final class Shard {
@@ -21,17 +23,25 @@ final class Shard {
     final WatchedKeys watchedKeys;
     final Records records;
     final Catalog catalog;
+    final Grants grants;
+    final Rebalancer rebalancer;
+    final StockRecords stockRecords;
+    final FoundLimitPublisher foundLimits;
+    final OvercommittedItems overcommittedItems;
     final Accounts accounts;
     final ReportMerger reportMerger;
     final Divergences divergences;
     final Rebuilds rebuilds;
 
     private final DemandTokens demandTokens = new DemandTokens();
-    private final SoldOutMarkers soldOutMarkers;
+    private final SellOutDetector sellOutDetector = new SellOutDetector(clock);
+    private final Refills refills;
+    private final Denials denials;
     private final Borrows borrows;
     private final Settlement settlement;
     private final Adjustments adjustments;
     private final BlockedSales blockedSales;
+    private final Counts counts;
     private final ItemCommands itemCommands;
     private final SessionCommands sessionCommands;
 
@@ -39,23 +49,36 @@ final class Shard {
         table = new EscrowTable(shard, shardCount);
         watchedKeys = new WatchedKeys(table);
         records = new Records(recordFile, new RecordIds(shard, shardCount), sessions, restores, clock, settings);
-        AllocationPolicy policy = new AllocationPolicy(sessions, clock, shardCount);
-        Grants grants = new Grants(sessions, policy, clock, settings, workCounts);
-        catalog = new Catalog(table, sessions, grants, policy);
-        accounts = new Accounts(table, sessions, grants, watchedKeys, records, restores, clock, settings);
-        soldOutMarkers = new SoldOutMarkers(sessions, grants);
-        borrows = new Borrows(sessions, grants, policy, soldOutMarkers, clock);
-        settlement = new Settlement(table, sessions, grants, catalog, records);
-        adjustments = new Adjustments(catalog, grants, watchedKeys, records, clock);
-        itemCommands = new ItemCommands(table, catalog, sessions, grants, watchedKeys, records, demandTokens, clock);
+        RationingPolicy rationing = new RationingPolicy(sessions, sellOutDetector, clock);
+        AllocationPolicy policy = new AllocationPolicy(sessions, rationing, settings, clock, shardCount);
+        Recalls recalls = new Recalls(policy, clock, workCounts);
+        grants = new Grants(sessions, policy, recalls, settings, workCounts);
+        rebalancer = new Rebalancer(table, sessions, grants, watchedKeys, clock);
+        refills = new Refills(sessions, policy, grants, rebalancer);
+        stockRecords = new StockRecords(table);
+        foundLimits = new FoundLimitPublisher(table, sessions, settings);
+        overcommittedItems = new OvercommittedItems(table, sessions);
+        catalog = new Catalog(table, sessions, grants, foundLimits);
+        accounts = new Accounts(table, sessions, refills, watchedKeys, records, restores, clock, settings);
+        denials = new Denials(sessions, grants, settings);
+        borrows = new Borrows(sessions, grants, recalls, policy, denials, clock);
+        settlement = new Settlement(table, sessions, recalls, catalog, records);
+        adjustments = new Adjustments(catalog, refills, stockRecords, foundLimits, watchedKeys, records, clock);
+        counts = new Counts(
+                sessions, catalog, stockRecords, adjustments, refills, foundLimits, watchedKeys, records, clock);
+        itemCommands = new ItemCommands(
+                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
         reportMerger = new ReportMerger(
                 table,
                 sessions,
                 sessionCommands,
                 accounts,
-                grants,
+                refills,
+                counts,
+                sellOutDetector,
                 borrows,
+                denials,
                 settlement,
                 watchedKeys,
                 records,
@@ -70,14 +93,20 @@ final class Shard {
     CommandResult apply(long index, LedgerCommand command) {
         clock.advance(index, command.getTimeMs());
         settings.raiseFormatVersion(command.getFormatVersion());
+        // The grants and recalls of a merge or a pass commute. Those of a review answer borrows, and must keep their
+        // order.
+        sessions.setMustKeepDirectiveOrder(settings.isVersion1());
         CommandResult.Builder result = dispatchCommand(command);
+        sessions.setMustKeepDirectiveOrder(true);
         watchedKeys.reviewTouched(this::reviewKey);
         sessions.finishCommand();
         return result.setLedgerIndex(index).build();
     }
 
     boolean needsTick() {
-        return !borrows.getKeys().isEmpty() || !adjustments.getWaitingKeys().isEmpty();
+        return !borrows.getKeys().isEmpty()
+                || !adjustments.getWaitingKeys().isEmpty()
+                || rebalancer.hasRequestThrough(Long.MAX_VALUE);
     }
 
     private CommandResult.Builder dispatchCommand(LedgerCommand command) {
@@ -98,24 +127,21 @@ final class Shard {
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
+            case IMPORT_STOCK -> counts.importStock(command.getImportStock());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
             case ADJUST_ITEM -> adjustments.adjustItem(command.getAdjustItem());
             case UPDATE_ACTION -> records.actions.updateAction(command.getUpdateAction());
-            case UPDATE_SETTINGS -> {
-                settings.update(command.getUpdateSettings(), command.getFencingToken());
-                watchedKeys.getAll().forEach(this::touchKey);
-                yield Results.ofOk();
-            }
+            case UPDATE_SETTINGS -> updateSettings(command);
             case TICK -> {
                 clock.countTick();
+                rebalancer.runPasses(this::isAwaited);
                 borrows.getKeys().forEach(this::touchKey);
                 adjustments.getWaitingKeys().forEach(this::touchKey);
                 yield Results.ofOk();
             }
             // Skipping a newer release's command would make this replica diverge.
-            case IMPORT_STOCK, KIND_NOT_SET ->
-                throw new IllegalStateException("unknown ledger command; upgrade this node");
+            case KIND_NOT_SET -> throw new IllegalStateException("unknown ledger command; upgrade this node");
         };
     }
 
@@ -136,18 +162,48 @@ final class Shard {
         return Results.ofOk();
     }
 
+    private CommandResult.Builder updateSettings(LedgerCommand command) {
+        long oldFoundLimit = settings.getFoundLimit();
+        boolean hadForbiddenOversell = settings.forbidsOversell();
+        settings.update(command.getUpdateSettings(), command.getFencingToken());
+        watchedKeys.getAll().forEach(this::touchKey);
+        boolean haveOversellLimitsChanged = settings.forbidsOversell() != hadForbiddenOversell;
+        if (haveOversellLimitsChanged || settings.getFoundLimit() != oldFoundLimit) {
+            foundLimits.publishRange(0, table.getItemCount());
+        }
+        if (haveOversellLimitsChanged) {
+            IntStream.range(0, table.getItemCount())
+                    .mapToObj(table::getItem)
+                    .filter(Item::mayHaveStandby)
+                    .forEach(rebalancer::requestPass);
+        }
+        return Results.ofOk();
+    }
+
     /** Advances everything that waits on a key, and returns whether the key must stay watched. */
     private boolean reviewKey(Escrow escrow) {
         long key = escrow.getKey();
         settlement.settleClaims(escrow);
         adjustments.advanceRemovals(escrow);
         boolean hasRemoval = adjustments.getWaitingKeys().contains(key);
-        soldOutMarkers.liftIfObtainable(escrow);
+        denials.liftStaleMarkers(escrow);
+        boolean hadBorrowers = borrows.getKeys().contains(key);
         borrows.serveBorrowers(escrow, !hasRemoval);
-        return hasRemoval
-                || escrow.isOvercommitted()
-                || settlement.hasClaims(key)
-                || soldOutMarkers.contains(key)
+        boolean hasExcessStandby = escrow instanceof Item item && rebalancer.trimStandby(item);
+        boolean mustStayWatched =
+                isAwaited(key) || hasExcessStandby || escrow.isOvercommitted() || denials.hasMarkers(key);
+        // After a borrow, the sale's report requests the pass. An earlier one could recall the units before they are
+        // sold.
+        if (!mustStayWatched && !hadBorrowers && escrow instanceof Item item) {
+            refills.requestPassIfPlanned(item);
+        }
+        return mustStayWatched;
+    }
+
+    /** Returns whether a claim, a removal or a borrower waits for units of the key. */
+    private boolean isAwaited(long key) {
+        return settlement.hasClaims(key)
+                || adjustments.getWaitingKeys().contains(key)
                 || borrows.getKeys().contains(key);
     }
 
@@ -165,12 +221,15 @@ final class Shard {
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
         records.saveTo(image);
-        soldOutMarkers.saveTo(image);
+        denials.saveTo(image);
+        stockRecords.saveTo(image);
         borrows.saveTo(image);
         settlement.saveTo(image);
         adjustments.saveTo(image);
         return image.setDemandTokens(demandTokens.toImage())
                 .setRebuilds(rebuilds.getImage())
+                .setRebalancer(rebalancer.toImage())
+                .setSellOut(sellOutDetector.toImage())
                 .setCheckpoints(checkpoints.getImage())
                 .build();
     }
@@ -185,7 +244,10 @@ final class Shard {
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);
         records.restoreFrom(image);
-        soldOutMarkers.restoreFrom(image);
+        denials.restoreFrom(image);
+        stockRecords.restoreFrom(image);
+        rebalancer.restore(image.getRebalancer());
+        sellOutDetector.restore(image.getSellOut());
         borrows.restoreFrom(image);
         settlement.restoreFrom(image);
         adjustments.restoreFrom(image);

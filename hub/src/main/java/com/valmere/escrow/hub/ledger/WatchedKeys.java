@@ -62,7 +62,7 @@ final class WatchedKeys {
     /** Call after changing a session's mode, which affects only the keys that it holds. */
     void touchHeldBy(Session session) {
         LongConsumer touchIfHeld = key -> {
-            if (table.get(key).getHeld(session) > 0) {
+            if (session.holdsSlice(table.get(key))) {
                 touchedKeys.add(key);
             }
         };

@@ -19,8 +19,8 @@ class BorrowingTest {
         long key = chain.importItem(3_000);
         chain.runUntilConverged();
 
-        assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 500);
-        assertThat(chain.getItem(key).getHeld()).isEqualTo(1_500);
+        assertThat(chain.stores).allMatch(store -> store.getSlice(key) == 969);
+        assertThat(chain.getItem(key).getHeld()).isEqualTo(2_907);
     }
 
     @Test
@@ -36,7 +36,8 @@ class BorrowingTest {
 
     @Test
     void aBacklogDoesNotMakeAnItemLookScarce() {
-        long key = chain.importItem(600_000);
+        long key = chain.importItem(0);
+        chain.adjustStock(key, 600_060, "launch");
         chain.runUntilConverged();
         chain.cutStore(first);
         for (int i = 0; i < 30; i++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.SliceView;
@@ -11,6 +12,8 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +30,45 @@ class LedgerFormatTest {
         assertThat(ledger.getStores()).containsExactly(7);
         assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087803")))
                 .hasMessage("the ledger command at index 2 has format version 3, expected 1 to 2");
+    }
+
+    /**
+     * The file has random schedules that the first release ran. A negative short starts a ledger with that many stores. A
+     * positive one is a command's size, and the command is followed by the low byte of {@link #computeChecksum}.
+     */
+    @Test
+    void aVersion1LogReplaysWithTheSameDirectivesAndRecords() throws IOException {
+        int commandCount = 0;
+        try (InputStream file = new GZIPInputStream(getClass().getResourceAsStream("commands-v1.gz"))) {
+            ByteBuffer input = ByteBuffer.wrap(file.readAllBytes());
+            Ledger ledger = null;
+            while (input.hasRemaining()) {
+                int size = input.getShort();
+                if (size < 0) {
+                    ledger = ModelChain.createLedger(-size, new SimulatedDisk(0));
+                    continue;
+                }
+                CommandResult result = ledger.apply(ledger.getAppliedIndex() + 1, ByteString.copyFrom(input, size));
+                assertThat((byte) computeChecksum(ledger, result))
+                        .as("command %d", commandCount++)
+                        .isEqualTo(input.get());
+            }
+        }
+        assertThat(commandCount).isGreaterThan(1_000);
+    }
+
+    private static long computeChecksum(Ledger ledger, CommandResult result) {
+        CRC32 checksum = new CRC32();
+        checksum.update(result.toByteArray());
+        for (int store : ledger.getStores()) {
+            checksum.update(
+                    ledger.createReply(store, 0, Integer.MAX_VALUE).build().toByteArray());
+        }
+        checksum.update(ledger.query(LedgerQuery.newBuilder()
+                        .setListFeed(ModelChain.FIRST_PAGE)
+                        .build())
+                .toByteArray());
+        return checksum.getValue();
     }
 
     @Test

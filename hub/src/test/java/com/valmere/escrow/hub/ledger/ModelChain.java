@@ -7,11 +7,14 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.hub.wire.ImportItems;
+import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -112,6 +115,30 @@ final class ModelChain {
         return key;
     }
 
+    /** Creates an item, and delivers one quantity to each store from the first on. */
+    long addDeliveredItem(long... quantities) {
+        long key = importItem(0);
+        runUntilConverged();
+        for (int i = 0; i < quantities.length; i++) {
+            stores.get(i).credit(key, quantities[i], true);
+        }
+        runUntilConverged();
+        return key;
+    }
+
+    CommandResult importStock(int store, long key, long quantity) {
+        return apply(LedgerCommand.newBuilder()
+                .setImportStock(ImportStock.newBuilder()
+                        .addStores(store)
+                        .addSkus("item-" + key)
+                        .addQuantities(quantity)));
+    }
+
+    void setOversellLimit(long key, long limit) {
+        apply(LedgerCommand.newBuilder()
+                .setPutItem(PutItem.newBuilder().setSku("item-" + key).setOversellLimit(limit)));
+    }
+
     CommandResult importAccount(long key, long points, int homeStore) {
         return apply(LedgerCommand.newBuilder()
                 .setImportAccounts(ImportAccounts.newBuilder()
@@ -177,6 +204,12 @@ final class ModelChain {
     ItemView getItem(long key) {
         return ledger.query(LedgerQuery.newBuilder().setGetItem("item-" + key).build())
                 .getItems(0);
+    }
+
+    List<SliceView> getSlices(long key) {
+        return ledger.query(
+                        LedgerQuery.newBuilder().setGetItemSlices("item-" + key).build())
+                .getSlicesList();
     }
 
     BalanceView getBalance(long key) {

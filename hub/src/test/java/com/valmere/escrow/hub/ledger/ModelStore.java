@@ -1,13 +1,18 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +25,11 @@ import java.util.function.BiConsumer;
 final class ModelStore {
     final int number;
     final Map<Long, Long> slices = new TreeMap<>();
+    final Map<Long, Long> standbyParts = new TreeMap<>();
+    final Map<Long, Long> stockRecords = new TreeMap<>();
+    final Map<Long, Long> foundUsage = new TreeMap<>();
+    final Map<Long, Long> foundLimits = new TreeMap<>();
+    final Map<Long, ShortageCause> causes = new TreeMap<>();
     final Map<Long, Long> balanceChanges = new TreeMap<>();
     final Map<Long, Long> waitingSales = new TreeMap<>();
     final Map<Long, Long> denials = new TreeMap<>();
@@ -29,6 +39,7 @@ final class ModelStore {
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
 
     private final List<BiConsumer<KeySumsBuilder, Report.Builder>> events = new ArrayList<>();
+    private final Map<Long, Integer> countPositions = new TreeMap<>();
     private long epoch;
     private long appliedDirective;
     private int cursor;
@@ -42,6 +53,14 @@ final class ModelStore {
         return slices.getOrDefault(key, 0L);
     }
 
+    long getExclusive(long key) {
+        return getSlice(key) - standbyParts.getOrDefault(key, 0L);
+    }
+
+    long getStock(long key) {
+        return stockRecords.getOrDefault(key, 0L);
+    }
+
     boolean isPartitioned() {
         return mode == SessionMode.SESSION_MODE_PARTITIONED;
     }
@@ -51,13 +70,45 @@ final class ModelStore {
     }
 
     boolean spend(long key, long quantity) {
-        if (getSlice(key) < quantity) {
+        if ((isPartitioned() ? getSlice(key) : getExclusive(key)) < quantity) {
             return false;
         }
-        slices.merge(key, -quantity, Long::sum);
+        long standbyChange = lowerSlice(key, quantity);
         balanceChanges.merge(key, -quantity, Long::sum);
-        events.add((sums, _) -> sums.addSpent(key, quantity));
+        stockRecords.merge(key, -quantity, Long::sum);
+        events.add((sums, _) -> {
+            sums.addSpent(key, quantity);
+            if (Keys.isItem(key)) {
+                sums.addStandbyChange(key, standbyChange);
+                sums.addStockChange(key, -quantity);
+            }
+        });
         return true;
+    }
+
+    /** Sells {@code quantity} units that are all booked as found. */
+    boolean sellFound(long key, long quantity) {
+        if (foundUsage.getOrDefault(key, 0L) + quantity > foundLimits.getOrDefault(key, 0L)) {
+            return false;
+        }
+        foundUsage.merge(key, quantity, Long::sum);
+        events.add((sums, _) -> {
+            sums.addFound(key, quantity);
+            sums.addStockChange(key, 0);
+        });
+        return true;
+    }
+
+    void count(long key, long stock) {
+        long released = Math.clamp(getStock(key) - stock, 0, getSlice(key));
+        long standbyChange = lowerSlice(key, released);
+        stockRecords.put(key, stock);
+        events.add((sums, _) -> {
+            sums.addReleased(key, released);
+            sums.addStandbyChange(key, standbyChange);
+            sums.addCount(key, stock);
+        });
+        countPositions.put(key, events.size());
     }
 
     void spendOrBorrow(long key, long quantity) {
@@ -74,9 +125,15 @@ final class ModelStore {
     void credit(long key, long quantity, boolean isStock) {
         balanceChanges.merge(key, quantity, Long::sum);
         events.add((sums, _) -> sums.addCredited(key, quantity));
-        if (isStock && isPartitioned()) {
-            slices.merge(key, quantity, Long::sum);
-            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> sums.addRetained(key, quantity)));
+        if (isStock) {
+            addStandby(key, quantity);
+            stockRecords.merge(key, quantity, Long::sum);
+            events.set(events.size() - 1, events.getLast().andThen((sums, _) -> {
+                sums.addRetained(key, quantity);
+                sums.addStandbyChange(key, quantity);
+                sums.addStockChange(key, quantity);
+                sums.markDelivered(key);
+            }));
         }
     }
 
@@ -109,6 +166,7 @@ final class ModelStore {
         Report.Builder report = Report.newBuilder()
                 .setStore(number)
                 .setShard(1)
+                .setFormatVersion(FormatVersion.CURRENT)
                 .setEpoch(epoch)
                 .setStartPosition(cursor)
                 .setEndPosition(end)
@@ -140,19 +198,30 @@ final class ModelStore {
     }
 
     private void applyDirective(Directive directive) {
-        for (int i = 0; i < directive.getGrant().getKeysCount(); i++) {
-            long key = directive.getGrant().getKeys(i);
-            slices.merge(key, directive.getGrant().getQuantities(i), Long::sum);
+        forEachEntry(directive.getGrant(), (key, quantity) -> {
+            slices.merge(key, quantity, Long::sum);
             soldOutKeys.remove(key);
-        }
+        });
+        forEachEntry(directive.getStandbyGrant(), this::addStandby);
+        forEachEntry(directive.getPromotion(), (key, quantity) -> {
+            raiseStandby(key, -standbyParts.merge(key, -quantity, Long::sum));
+            soldOutKeys.remove(key);
+        });
         waitingSales.entrySet().removeIf(sale -> spend(sale.getKey(), sale.getValue()));
-        for (int i = 0; i < directive.getRecall().getKeysCount(); i++) {
-            release(directive.getRecall().getKeys(i), directive.getRecall().getQuantities(i));
+        forEachEntry(directive.getRecall(), this::release);
+        forEachEntry(directive.getDemotion(), (key, quantity) -> raiseStandby(key, getExclusive(key) - quantity));
+        forEachEntry(directive.getDenial(), (key, quantity) -> {
+            denials.put(key, quantity);
+            causes.put(key, directive.getCause());
+            waitingSales.remove(key);
+        });
+        applyCorrections(directive.getRecordCorrections());
+        for (int i = 0; i < directive.getFoundLimits().getLimitsCount(); i++) {
+            foundLimits.put(
+                    (long) directive.getFoundLimits().getFirstIndex() + i,
+                    directive.getFoundLimits().getLimits(i));
         }
-        for (int i = 0; i < directive.getDenial().getKeysCount(); i++) {
-            denials.put(directive.getDenial().getKeys(i), directive.getDenial().getQuantities(i));
-            waitingSales.remove(directive.getDenial().getKeys(i));
-        }
+        directive.getSoldOut().getKeysList().forEach(key -> causes.put(key, directive.getCause()));
         soldOutKeys.addAll(directive.getSoldOut().getKeysList());
         directive.getSoldOut().getKeysList().forEach(waitingSales::remove);
         directive.getLiftSoldOut().getKeysList().forEach(soldOutKeys::remove);
@@ -174,7 +243,48 @@ final class ModelStore {
         long quantity = getSlice(key) - keptQuantity;
         if (quantity > 0) {
             slices.put(key, keptQuantity);
-            events.add((sums, _) -> sums.addReleased(key, quantity));
+            long standbyChange = -Math.min(quantity, standbyParts.getOrDefault(key, 0L));
+            standbyParts.merge(key, standbyChange, Long::sum);
+            events.add((sums, _) -> {
+                sums.addReleased(key, quantity);
+                sums.addStandbyChange(key, standbyChange);
+            });
+        }
+    }
+
+    private void applyCorrections(RecordCorrections corrections) {
+        for (int i = 0; i < corrections.getKeysCount(); i++) {
+            long key = corrections.getKeys(i);
+            if (countPositions.getOrDefault(key, 0) <= corrections.getPosition()) {
+                stockRecords.merge(key, corrections.getStockChanges(i), Long::sum);
+            }
+            foundUsage.merge(key, corrections.getFoundChanges(i), Long::sum);
+        }
+    }
+
+    /** Lowers the exclusive part first, and returns the change of the standby part. */
+    private long lowerSlice(long key, long quantity) {
+        long standbyChange = Math.min(0, getExclusive(key) - quantity);
+        slices.merge(key, -quantity, Long::sum);
+        standbyParts.merge(key, standbyChange, Long::sum);
+        return standbyChange;
+    }
+
+    private void addStandby(long key, long quantity) {
+        slices.merge(key, quantity, Long::sum);
+        standbyParts.merge(key, quantity, Long::sum);
+    }
+
+    private void raiseStandby(long key, long quantity) {
+        if (quantity > 0) {
+            standbyParts.merge(key, quantity, Long::sum);
+            events.add((sums, _) -> sums.addStandbyChange(key, quantity));
+        }
+    }
+
+    private static void forEachEntry(KeyQuantities entries, BiConsumer<Long, Long> consumer) {
+        for (int i = 0; i < entries.getKeysCount(); i++) {
+            consumer.accept(entries.getKeys(i), entries.getQuantities(i));
         }
     }
 }

@@ -12,7 +12,9 @@ import com.valmere.escrow.replication.Snapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Runs the ledger against model stores over a network that drops, duplicates and reorders, with any timeout. */
@@ -40,6 +42,8 @@ class RandomScheduleTest {
         final ModelChain chain;
         final boolean hasCuts;
         final boolean hasCredits;
+        final boolean hasRemovals;
+        final Map<Long, Long> oversellLimits = new TreeMap<>();
         final List<Long> keys = new ArrayList<>();
         final List<Object> network = new ArrayList<>();
 
@@ -49,6 +53,14 @@ class RandomScheduleTest {
             hasCuts = random.nextInt(5) > 0;
             hasCredits = random.nextBoolean();
             keys.add(chain.addEvenlySplitItem(random.nextInt(60)));
+            hasRemovals = random.nextBoolean();
+            keys.add(chain.addDeliveredItem(
+                    random.longs(chain.stores.size() - 1, 1, 15).toArray()));
+            if (!hasRemovals) {
+                oversellLimits.put(keys.getLast(), random.nextLong(3) * 5);
+                oversellLimits.forEach(chain::setOversellLimit);
+                chain.runUntilConverged();
+            }
             keys.add(Keys.ofAccount("1"));
             chain.importAccount(keys.getLast(), random.nextInt(60), 1);
         }
@@ -67,6 +79,7 @@ class RandomScheduleTest {
             }
             chain.runUntilConverged();
             chain.runUntilConverged();
+            assertThat(chain.ledger.needsTick()).as("rebalancing has ended").isFalse();
             keys.forEach(this::checkConvergence);
             assertThat(ModelChain.serialize(snapshot))
                     .as("a snapshot is frozen")
@@ -80,6 +93,9 @@ class RandomScheduleTest {
             int quantity = random.nextInt(1, 7);
             boolean isKnown = !Keys.isItem(key) || store.knowsItem(key);
             int draw = random.nextInt(1_000);
+            if (draw < 15 && isKnown && Keys.isItem(key)) {
+                changeRecord(store, key, quantity, draw % 3);
+            }
             if (draw < 100 && isKnown) {
                 store.spendOrBorrow(key, quantity);
             } else if (draw < 110 && isKnown && hasCredits) {
@@ -88,7 +104,7 @@ class RandomScheduleTest {
                 store.overdraw(key, quantity);
             } else if (draw == 115) {
                 keys.add(chain.importItem(random.nextInt(200)));
-            } else if (draw > 115 && draw < 120 && Keys.isItem(key)) {
+            } else if (draw > 115 && draw < 120 && Keys.isItem(key) && !oversellLimits.containsKey(key)) {
                 chain.adjustStock(key, hasCredits ? random.nextInt(-20, 20) : -quantity, "key-" + random.nextInt());
             } else if (draw >= 120 && draw < 200 && hasCuts) {
                 injectTimeout(store, draw % 8);
@@ -102,6 +118,16 @@ class RandomScheduleTest {
                 network.add(chain.createReply(store));
             } else if (draw >= 600 && !network.isEmpty()) {
                 deliverMessage();
+            }
+        }
+
+        void changeRecord(ModelStore store, long key, int quantity, int kind) {
+            if (kind == 0) {
+                store.sellFound(key, quantity);
+            } else if (kind == 1 && hasCredits && hasRemovals) {
+                store.count(key, random.nextInt(20));
+            } else if (hasCredits && hasRemovals) {
+                chain.importStock(store.number, key, random.nextInt(20));
             }
         }
 
@@ -137,6 +163,14 @@ class RandomScheduleTest {
         }
 
         void checkOversell(long key) {
+            if (oversellLimits.containsKey(key)) {
+                long slices = chain.stores.stream()
+                        .mapToLong(store -> store.getSlice(key))
+                        .sum();
+                assertThat(slices - getTrueBalance(key))
+                        .as("all slices less the balance")
+                        .isLessThanOrEqualTo(oversellLimits.get(key));
+            }
             if (!hasCuts) {
                 assertThat(getTrueBalance(key)).as("P2 while connected").isNotNegative();
             }
@@ -163,7 +197,21 @@ class RandomScheduleTest {
                                     ? chain.getItem(key).getHeld()
                                     : chain.getBalance(key).getHeld())
                     .isEqualTo(slices);
-            assertThat(slices).isLessThanOrEqualTo(Math.max(0, balance));
+            assertThat(chain.stores.stream()
+                            .mapToLong(store -> store.getExclusive(key))
+                            .sum())
+                    .isLessThanOrEqualTo(Math.max(0, balance));
+            if (isItem) {
+                assertThat(slices)
+                        .isLessThanOrEqualTo(Math.max(
+                                0,
+                                balance + Math.min(balance, chain.getItem(key).getOversellLimit())));
+                assertThat(chain.getSlices(key)).allSatisfy(slice -> {
+                    ModelStore store = chain.getStore(slice.getStore());
+                    assertThat(slice.getExclusive()).isEqualTo(store.getExclusive(key));
+                    assertThat(slice.getStock()).isEqualTo(store.getStock(key));
+                });
+            }
             assertThat(compensated).isGreaterThanOrEqualTo(-balance);
             if (!hasCredits) {
                 assertThat(compensated).isEqualTo(Math.max(0, -balance));

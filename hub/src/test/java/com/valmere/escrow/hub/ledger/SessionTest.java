@@ -63,13 +63,14 @@ class SessionTest {
                 .isLessThan(chain.getStore(2).getSlice(key));
         assertThat(chain.getItem(key).getHeld())
                 .isEqualTo(target + chain.getStore(2).getSlice(key));
-        assertThat(store.getSlice(lateKey)).isEqualTo(250);
-        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(500);
+        assertThat(store.getSlice(lateKey)).isBetween(484L, 485L);
+        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(969);
     }
 
     @Test
     void aRefillThatTheFenceCancelsIsGrantedAgainOnce() {
-        long emptiedKey = chain.importItem(1_000);
+        long emptiedKey = chain.importItem(0);
+        chain.adjustStock(emptiedKey, 1_000, "launch");
         chain.runUntilConverged();
         store.spend(emptiedKey, store.getSlice(emptiedKey));
         chain.mergeReport(store.createReport(Integer.MAX_VALUE));

@@ -5,22 +5,35 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntConsumer;
 
 /**
- * One small hash table per key, from store to that store's slice and demand, all in one {@link PagedLongs}.
+ * One small hash table per key, from store to that store's cell, all in one {@link PagedLongs}.
  *
  * <p>A table is named by a long that its key's row holds: address, cell count and log2 of the capacity; 0 is the
- * empty table. A cell is two longs: the store with its demand as a float, then the slice. Cells are never removed.
+ * empty table. A cell's first long has its flags, its store and its demand as a float, and the second has the slice. An
+ * item's cell also has the standby part and the stock record. Cells are never removed.
  */
 final class Cells {
     static final int ABSENT = -1;
 
-    private static final int CELL_SIZE = 2;
+    static final int HELD = 1;
+    static final int STANDBY = 2;
+    static final int STOCK = 3;
+    static final int BALANCE_CELL_SIZE = 2;
+    static final int ITEM_CELL_SIZE = 4;
+
+    static final long CARRIED_FLAG = 1L << 63;
+    static final long COUNTED_FLAG = 1L << 62;
+    private static final long DEMAND_MASK = 0xFFFF_FFFFL;
+
     private static final int SIZE_CLASS_COUNT = 18;
     private static final int MAX_FULL_CAPACITY = 4;
 
     /** Its first longs are the heads of the free lists, one per capacity. */
     private final PagedLongs memory;
 
-    Cells(PagedLongs memory) {
+    private final int cellSize;
+
+    Cells(PagedLongs memory, int cellSize) {
+        this.cellSize = cellSize;
         this.memory = memory;
     }
 
@@ -59,7 +72,7 @@ final class Cells {
     }
 
     int getStore(int cell) {
-        return (int) (memory.get(cell) >>> 32);
+        return (int) ((memory.get(cell) & ~(CARRIED_FLAG | COUNTED_FLAG)) >>> 32);
     }
 
     float getDemand(int cell) {
@@ -67,15 +80,37 @@ final class Cells {
     }
 
     void setDemand(int cell, double demand) {
-        memory.set(cell, (long) getStore(cell) << 32 | Integer.toUnsignedLong(Float.floatToIntBits((float) demand)));
+        memory.set(
+                cell, (memory.get(cell) & ~DEMAND_MASK) | Integer.toUnsignedLong(Float.floatToIntBits((float) demand)));
     }
 
-    long getHeld(int cell) {
-        return memory.get(cell + 1);
+    boolean hasFlag(int cell, long flag) {
+        return (memory.get(cell) & flag) != 0;
     }
 
-    void setHeld(int cell, long held) {
-        memory.set(cell + 1, held);
+    void setFlag(int cell, long flag) {
+        memory.set(cell, memory.get(cell) | flag);
+    }
+
+    long get(int cell, int field) {
+        return memory.get(cell + field);
+    }
+
+    void set(int cell, int field, long value) {
+        memory.set(cell + field, value);
+    }
+
+    /** Moves a table here from {@code source}, whose cells may be smaller, and returns its new name. Cells keep their order. */
+    long moveTable(Cells source, long table) {
+        if (table == 0) {
+            return 0;
+        }
+        long moved = (long) allocateTable(getSizeClass(table)) << 32 | Integer.toUnsignedLong((int) table);
+        for (int slot = 0; slot < getCapacity(table); slot++) {
+            moveCell(source, source.getCell(table, slot), getCell(moved, slot));
+        }
+        source.freeTable(table);
+        return moved;
     }
 
     /** Returns the store's cell, else the free cell where it belongs, else {@link #ABSENT}. */
@@ -95,18 +130,23 @@ final class Cells {
     private long growTable(long table) {
         int sizeClass = table == 0 ? 0 : getSizeClass(table) + 1;
         long grown = (long) allocateTable(sizeClass) << 32 | (long) getCount(table) << 8 | sizeClass;
-        forEach(table, cell -> {
-            int target = probeCell(grown, getStore(cell));
-            memory.set(target, memory.get(cell));
-            setHeld(target, getHeld(cell));
-            memory.set(cell, 0);
-            setHeld(cell, 0);
-        });
+        forEach(table, cell -> moveCell(this, cell, probeCell(grown, getStore(cell))));
         if (table != 0) {
-            memory.set(getAddress(table), memory.get(getSizeClass(table)));
-            memory.set(getSizeClass(table), getAddress(table));
+            freeTable(table);
         }
         return grown;
+    }
+
+    private void moveCell(Cells source, int sourceCell, int targetCell) {
+        for (int field = 0; field < source.cellSize; field++) {
+            set(targetCell, field, source.get(sourceCell, field));
+            source.set(sourceCell, field, 0);
+        }
+    }
+
+    private void freeTable(long table) {
+        memory.set(getAddress(table), memory.get(getSizeClass(table)));
+        memory.set(getSizeClass(table), getAddress(table));
     }
 
     private int allocateTable(int sizeClass) {
@@ -115,15 +155,15 @@ final class Cells {
         }
         int address = (int) memory.get(sizeClass);
         if (address == 0) {
-            return memory.append(CELL_SIZE << sizeClass);
+            return memory.append(cellSize << sizeClass);
         }
         memory.set(sizeClass, memory.get(address));
         memory.set(address, 0);
         return address;
     }
 
-    private static int getCell(long table, int slot) {
-        return getAddress(table) + (slot & (getCapacity(table) - 1)) * CELL_SIZE;
+    private int getCell(long table, int slot) {
+        return getAddress(table) + (slot & (getCapacity(table) - 1)) * cellSize;
     }
 
     private static int getAddress(long table) {

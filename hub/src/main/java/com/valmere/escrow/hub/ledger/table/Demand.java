@@ -96,7 +96,11 @@ public final class Demand {
     }
 
     private double getRecentDecay(long nowMs) {
-        double elapsedMs = (double) nowMs - get(RECENT_AT_MS);
+        return getMinuteDecay((double) nowMs - get(RECENT_AT_MS));
+    }
+
+    /** Returns the factor by which a sum over about a minute decays in {@code elapsedMs}. */
+    public static double getMinuteDecay(double elapsedMs) {
         return elapsedMs == 0 ? 1 : StrictMath.exp(-elapsedMs / MINUTE_MS);
     }
 

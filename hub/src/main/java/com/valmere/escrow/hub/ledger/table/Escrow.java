@@ -38,7 +38,9 @@ public sealed class Escrow permits Item {
         /** A product recall: stores do not sell the item, but may borrow it to write it off. */
         BLOCKED(16),
         /** The item is counted in grams. */
-        WEIGHED(32);
+        WEIGHED(32),
+        /** A store has received a delivery of the item, or counted it. */
+        STOCKED_BY_STORE(64);
 
         private final int bit;
 
@@ -109,9 +111,14 @@ public sealed class Escrow permits Item {
         return get(IMPORTED);
     }
 
+    /** Records the key's import row. */
     public void setImported(long quantity) {
-        set(IMPORTED, quantity);
+        addImported(quantity);
         setFlag(Flag.IMPORTED, true);
+    }
+
+    public void addImported(long quantity) {
+        add(IMPORTED, quantity);
     }
 
     public boolean hasFlag(Flag flag) {
@@ -127,19 +134,34 @@ public sealed class Escrow permits Item {
         return get(TOTAL_HELD);
     }
 
-    /** Returns the balance less all slices, which is negative after a reclaim or an overrun. */
+    /** Returns the sum of all standby parts. Only an item has them. */
+    public long getTotalStandby() {
+        return 0;
+    }
+
+    public long getTotalExclusive() {
+        return getTotalHeld() - getTotalStandby();
+    }
+
+    /** Returns the balance less all exclusive parts, which is negative after a reclaim or an overrun. */
     public long getPool() {
-        return getBalance() - getTotalHeld();
+        return getBalance() - getTotalExclusive();
     }
 
-    /** Returns whether some slice is not backed by the balance. */
+    /** Returns whether some exclusive part is not backed by the balance. */
     public boolean isOvercommitted() {
-        return getTotalHeld() > Math.max(0, getBalance());
+        return getTotalExclusive() > Math.max(0, getBalance());
     }
 
+    /** Returns the store's whole slice. */
     public long getHeld(Holder holder) {
         int cell = findCell(holder);
-        return cell == Cells.ABSENT ? getImplicitHeld(holder) : cells.getHeld(cell);
+        return cell == Cells.ABSENT ? getImplicitHeld(holder) : cells.get(cell, Cells.HELD);
+    }
+
+    /** Returns the part of the slice that the store may spend while it is live. */
+    public long getExclusive(Holder holder) {
+        return getHeld(holder);
     }
 
     public void setHeld(Holder holder, long held) {
@@ -147,8 +169,13 @@ public sealed class Escrow permits Item {
             throw new IllegalArgumentException("key " + getKey() + ", store " + holder.getStore() + ": held " + held);
         }
         int cell = getOrAddCell(holder);
-        addTotalHeld(held - cells.getHeld(cell));
-        cells.setHeld(cell, held);
+        addTotalHeld(held - cells.get(cell, Cells.HELD));
+        cells.set(cell, Cells.HELD, held);
+    }
+
+    /** Returns the rest of the slice. It is negative while a promotion is in flight to a store that lacks the units. */
+    public long getStandby(Holder holder) {
+        return 0;
     }
 
     /** Returns whether the store has ever had an explicit slice or demand. */
@@ -186,7 +213,7 @@ public sealed class Escrow permits Item {
         if (cell == Cells.ABSENT) {
             set(CELL_TABLE, cells.insert(get(CELL_TABLE), holder.getStore()));
             cell = findCell(holder);
-            cells.setHeld(cell, getImplicitHeld(holder));
+            cells.set(cell, Cells.HELD, getImplicitHeld(holder));
         }
         return cell;
     }

@@ -20,8 +20,10 @@ public final class EscrowTable {
     private final int shardCount;
     private final PagedLongs itemRows;
     private final PagedLongs balanceRows;
-    private final PagedLongs cellMemory;
-    private final Cells cells;
+    private final PagedLongs balanceCellMemory;
+    private final PagedLongs itemCellMemory;
+    private final Cells balanceCells;
+    private final Cells itemCells;
 
     /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
     private final Long2IntOpenHashMap balanceIndexByKey = new Long2IntOpenHashMap();
@@ -31,16 +33,24 @@ public final class EscrowTable {
     private long prefetchSink;
 
     public EscrowTable(int shard, int shardCount) {
-        this(shard, shardCount, new PagedLongs(), new PagedLongs(), new PagedLongs());
+        this(shard, shardCount, new PagedLongs(), new PagedLongs(), new PagedLongs(), new PagedLongs());
     }
 
-    private EscrowTable(int shard, int shardCount, PagedLongs itemRows, PagedLongs balanceRows, PagedLongs cellMemory) {
+    private EscrowTable(
+            int shard,
+            int shardCount,
+            PagedLongs itemRows,
+            PagedLongs balanceRows,
+            PagedLongs balanceCellMemory,
+            PagedLongs itemCellMemory) {
         this.shard = shard;
         this.shardCount = shardCount;
         this.itemRows = itemRows;
         this.balanceRows = balanceRows;
-        this.cellMemory = cellMemory;
-        this.cells = new Cells(cellMemory);
+        this.balanceCellMemory = balanceCellMemory;
+        this.itemCellMemory = itemCellMemory;
+        this.balanceCells = new Cells(balanceCellMemory, Cells.BALANCE_CELL_SIZE);
+        this.itemCells = new Cells(itemCellMemory, Cells.ITEM_CELL_SIZE);
         balanceIndexByKey.defaultReturnValue(ABSENT);
     }
 
@@ -87,7 +97,7 @@ public final class EscrowTable {
             }
         }
         for (long cellTable : cellTables) {
-            prefetchSink += cells.readFirstProbe(cellTable, holder.getStore());
+            prefetchSink += itemCells.readFirstProbe(cellTable, holder.getStore());
         }
     }
 
@@ -96,7 +106,7 @@ public final class EscrowTable {
     }
 
     public Item getItem(int index) {
-        return new Item(itemRows, index, cells);
+        return new Item(itemRows, index, itemCells);
     }
 
     public Item addItem() {
@@ -111,7 +121,7 @@ public final class EscrowTable {
     }
 
     public Escrow getBalance(int index) {
-        return new Escrow(balanceRows, index * Escrow.ROW_SIZE, cells);
+        return new Escrow(balanceRows, index * Escrow.ROW_SIZE, balanceCells);
     }
 
     public int getBalanceIndex(long key) {
@@ -137,7 +147,13 @@ public final class EscrowTable {
 
     /** Returns a copy that another thread may read by index until {@link #releaseFrozenCopy} is called here. */
     public EscrowTable freeze() {
-        return new EscrowTable(shard, shardCount, itemRows.freeze(), balanceRows.freeze(), cellMemory.freeze());
+        return new EscrowTable(
+                shard,
+                shardCount,
+                itemRows.freeze(),
+                balanceRows.freeze(),
+                balanceCellMemory.freeze(),
+                itemCellMemory.freeze());
     }
 
     public void releaseFrozenCopy() {
@@ -155,6 +171,26 @@ public final class EscrowTable {
         for (PagedLongs memory : getMemories()) {
             memory.readFrom(input);
         }
+        indexBalances();
+    }
+
+    /** Fills this table from a snapshot of version 1, which has shorter item rows, and all cells in one memory. */
+    public void readVersion1From(DataInput input) throws IOException {
+        PagedLongs oldItemRows = new PagedLongs();
+        oldItemRows.readFrom(input);
+        balanceRows.readFrom(input);
+        balanceCellMemory.readFrom(input);
+        for (int address = 0; address < oldItemRows.getSize(); address += Item.V1_ROW_SIZE) {
+            Item item = addItem();
+            for (int field = 0; field < Item.V1_ROW_SIZE; field++) {
+                item.set(field, oldItemRows.get(address + field));
+            }
+            item.set(Escrow.CELL_TABLE, itemCells.moveTable(balanceCells, item.get(Escrow.CELL_TABLE)));
+        }
+        indexBalances();
+    }
+
+    private void indexBalances() {
         balanceIndexByKey.ensureCapacity(getBalanceCount());
         for (int index = 0; index < getBalanceCount(); index++) {
             balanceIndexByKey.put(getBalance(index).getKey(), index);
@@ -162,6 +198,6 @@ public final class EscrowTable {
     }
 
     private List<PagedLongs> getMemories() {
-        return List.of(itemRows, balanceRows, cellMemory);
+        return List.of(itemRows, balanceRows, balanceCellMemory, itemCellMemory);
     }
 }

@@ -3,7 +3,7 @@ package com.valmere.escrow.hub.ledger.table;
 import com.valmere.escrow.replication.PagedLongs;
 
 /**
- * An item's stock, with its totals and the demand that the shard has learned.
+ * An item's stock, with its totals, each store's stock record, and the demand that the shard has learned.
  *
  * <p>Most stores never sell most items. Such a store has no cell: it holds the item's initial share if it received
  * one, and else nothing.
@@ -18,10 +18,21 @@ public final class Item extends Escrow {
     private static final int OVERSELL_LIMIT = 12;
     private static final int TRIM_BALANCE = 13;
     static final int FIRST_DEMAND_FIELD = 14;
-    static final int ITEM_ROW_SIZE = FIRST_DEMAND_FIELD + Demand.FIELD_COUNT;
+    /** A row of snapshot version 1 ends here. */
+    static final int V1_ROW_SIZE = FIRST_DEMAND_FIELD + Demand.FIELD_COUNT;
+
+    private static final int TOTAL_STANDBY = V1_ROW_SIZE;
+    private static final int TOTAL_STOCK = V1_ROW_SIZE + 1;
+    private static final int LOCATED = V1_ROW_SIZE + 2;
+    /** The first and the last store whose initial share has an extra unit, in the high and the low half. */
+    private static final int EXTRA_UNIT_STORES = V1_ROW_SIZE + 3;
+
+    static final int ITEM_ROW_SIZE = V1_ROW_SIZE + 4;
 
     /** One of the three regions can be cut off and strand nothing. */
     private static final int OVERSELL_DIVISOR = 3;
+
+    private static final int GRAMS_PER_LINE = 800;
 
     private final int index;
 
@@ -39,8 +50,12 @@ public final class Item extends Escrow {
         return new Demand(this);
     }
 
-    public long getInitialShare() {
-        return get(INITIAL_SHARE);
+    public long getInitialShare(Holder holder) {
+        int firstStore = (int) (get(EXTRA_UNIT_STORES) >>> 32);
+        int lastStore = (int) get(EXTRA_UNIT_STORES);
+        // Unsigned differences make a range that wraps around the last store contiguous.
+        boolean hasExtraUnit = Integer.compareUnsigned(holder.getStore() - firstStore, lastStore - firstStore) <= 0;
+        return get(INITIAL_SHARE) + (hasExtraUnit ? 1 : 0);
     }
 
     /** Fixes the initial share of a new item. The caller adds the item to the shared items of those stores. */
@@ -49,10 +64,16 @@ public final class Item extends Escrow {
         addTotalHeld(share * holderCount);
     }
 
+    /** Adds one unit to the initial share of the {@code holderCount} stores in a range, which may wrap around. */
+    public void setExtraUnitStores(int firstStore, int lastStore, int holderCount) {
+        set(EXTRA_UNIT_STORES, (long) firstStore << 32 | lastStore);
+        addTotalHeld(holderCount);
+    }
+
     /** Gives the initial share to a store that has no cell and did not receive it. */
     public void addInitialShare(Holder holder) {
         holder.getSharedItems().set(index);
-        addTotalHeld(getInitialShare());
+        addTotalHeld(getInitialShare(holder));
     }
 
     /** Takes back an initial share that never reached the store. */
@@ -61,21 +82,112 @@ public final class Item extends Escrow {
             return;
         }
         if (hasCell(holder)) {
-            setHeld(holder, Math.max(0, getHeld(holder) - getInitialShare()));
+            setHeld(holder, Math.max(0, getHeld(holder) - getInitialShare(holder)));
         } else {
-            addTotalHeld(-getInitialShare());
+            addTotalHeld(-getInitialShare(holder));
         }
         holder.getSharedItems().clear(index);
     }
 
     @Override
     public boolean hasImplicitSlices() {
-        return getInitialShare() > 0;
+        return get(INITIAL_SHARE) > 0 || get(EXTRA_UNIT_STORES) != 0;
     }
 
     @Override
     long getImplicitHeld(Holder holder) {
-        return holder.getSharedItems().get(index) ? getInitialShare() : 0;
+        return holder.getSharedItems().get(index) ? getInitialShare(holder) : 0;
+    }
+
+    @Override
+    public long getTotalStandby() {
+        return get(TOTAL_STANDBY);
+    }
+
+    @Override
+    public long getExclusive(Holder holder) {
+        int cell = findCell(holder);
+        return cell == Cells.ABSENT
+                ? getImplicitHeld(holder)
+                : cells.get(cell, Cells.HELD) - cells.get(cell, Cells.STANDBY);
+    }
+
+    @Override
+    public long getStandby(Holder holder) {
+        return getCellField(holder, Cells.STANDBY);
+    }
+
+    public void setStandby(Holder holder, long standby) {
+        int cell = getOrAddCell(holder);
+        add(TOTAL_STANDBY, standby - cells.get(cell, Cells.STANDBY));
+        cells.set(cell, Cells.STANDBY, standby);
+    }
+
+    /** Returns whether the store has counted, received or sold the item. */
+    public boolean isCarriedBy(Holder holder) {
+        return hasCellFlag(holder, Cells.CARRIED_FLAG);
+    }
+
+    public boolean isCountedBy(Holder holder) {
+        return hasCellFlag(holder, Cells.COUNTED_FLAG);
+    }
+
+    public void markCountedBy(Holder holder) {
+        cells.setFlag(getOrAddCell(holder), Cells.COUNTED_FLAG);
+    }
+
+    /** Returns the store's stock record. Below zero, the record was wrong or the store sold unlocated units. */
+    public long getStock(Holder holder) {
+        return getCellField(holder, Cells.STOCK);
+    }
+
+    /** Changes the store's stock record, but not the balance, and returns the new record. */
+    public long addStock(Holder holder, long quantity) {
+        int cell = getOrAddCell(holder);
+        long oldStock = cells.get(cell, Cells.STOCK);
+        long stock = Quantities.add(oldStock, quantity);
+        cells.setFlag(cell, Cells.CARRIED_FLAG);
+        cells.set(cell, Cells.STOCK, stock);
+        add(TOTAL_STOCK, stock - oldStock);
+        add(LOCATED, Math.max(0, stock) - Math.max(0, oldStock));
+        return stock;
+    }
+
+    /** Returns the sum of the positive stock records. */
+    public long getLocated() {
+        return get(LOCATED);
+    }
+
+    /** Returns false if every slice is wholly exclusive, and no store has goods of its own. */
+    public boolean mayHaveStandby() {
+        return getLocated() > 0 || getTotalStandby() != 0;
+    }
+
+    /** Returns the units on hand that no positive stock record accounts for. Unlike {@link #getUnlocated}, sales lower it. */
+    public long getUnassigned() {
+        return Math.max(0, getBalance() - getLocated());
+    }
+
+    /** Returns the quantity of a typical line of a basket. */
+    public long getLineQuantity() {
+        return hasFlag(Flag.WEIGHED) ? GRAMS_PER_LINE : 1;
+    }
+
+    /** Returns the balance less all stock records. */
+    public long getUnlocated() {
+        return getBalance() - get(TOTAL_STOCK);
+    }
+
+    /**
+     * Returns whether only adjustments have stocked the item, or it was created to be stocked so. It may then be a flash sale.
+     */
+    public boolean isLaunch() {
+        return getImported() == 0 && !hasFlag(Flag.STOCKED_BY_STORE) && (getAdjusted() != 0 || !hasFlag(Flag.IMPORTED));
+    }
+
+    /** Returns whether an operator has set the oversell limit to 0. */
+    public boolean forbidsOversell() {
+        return get(OVERSELL_LIMIT) == 0;
     }
 
     @Override
@@ -119,5 +231,15 @@ public final class Item extends Escrow {
 
     public void setTrimBalance(long balance) {
         set(TRIM_BALANCE, balance);
+    }
+
+    private long getCellField(Holder holder, int field) {
+        int cell = findCell(holder);
+        return cell == Cells.ABSENT ? 0 : cells.get(cell, field);
+    }
+
+    private boolean hasCellFlag(Holder holder, long flag) {
+        int cell = findCell(holder);
+        return cell != Cells.ABSENT && cells.hasFlag(cell, flag);
     }
 }

@@ -1,0 +1,122 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSettings;
+import com.valmere.escrow.hub.wire.ReclaimPolicy;
+import com.valmere.escrow.protocol.wire.ShortageCause;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Slices follow the goods, within the grant rule's two invariants. */
+class StandbyTest {
+    private final ModelChain chain = new ModelChain(3);
+    private final ModelStore first = chain.getStore(1);
+    private final ModelStore second = chain.getStore(2);
+    private final ModelStore third = chain.getStore(3);
+
+    @Test
+    void eachStoreHoldsItsOwnGoodsAndTheSmallestSlicesGetTheMargin() {
+        long key = chain.addDeliveredItem(1, 3, 32);
+
+        assertThat(chain.stores).extracting(store -> store.getSlice(key)).containsExactly(8L, 8L, 32L);
+        assertThat(chain.stores).extracting(store -> store.getExclusive(key)).containsExactly(6L, 6L, 24L);
+        assertThat(listOvercommittedItems()).isEmpty();
+    }
+
+    @Test
+    void spentStandbyNeedsNoCompensationWhileTheChainHasTheUnits() {
+        long key = chain.addDeliveredItem(1, 3, 32);
+        chain.cutStore(first);
+        assertThat(listOvercommittedItems()).hasSize(1);
+
+        assertThat(first.spend(key, 8)).isTrue();
+        chain.healStore(first);
+
+        assertThat(chain.getCompensations()).isEmpty();
+        assertThat(chain.getItem(key).getExclusive()).isLessThanOrEqualTo(28);
+        assertThat(third.getSlice(key)).isEqualTo(32);
+    }
+
+    @Test
+    void marginsGiveWayToAReclaimAndASoldOutItemLeavesNoStandby() {
+        long key = chain.addDeliveredItem(2, 2, 26);
+        chain.cutStore(first);
+
+        assertThat(chain.sellUnits(third, key, 30)).isTrue();
+        assertThat(second.getSlice(key)).isZero();
+        assertThat(first.spend(key, 2)).isTrue();
+        chain.healStore(first);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(2L);
+        assertThat(chain.getItem(key).getHeld()).isZero();
+    }
+
+    @Test
+    void strictEscrowTakesTheMarginsBackAlsoFromAStoreThatWasCutOff() {
+        long key = chain.addDeliveredItem(30);
+        chain.cutStore(first);
+
+        chain.apply(LedgerCommand.newBuilder()
+                .setUpdateSettings(LedgerSettings.newBuilder().setReclaimPolicy(ReclaimPolicy.RECLAIM_POLICY_NONE)));
+        assertThat(chain.sellUnits(second, key, 1)).isFalse();
+        assertThat(second.causes).containsEntry(key, ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE);
+        chain.healStore(first);
+
+        assertThat(first.getSlice(key)).isEqualTo(30);
+        assertThat(chain.sellUnits(second, key, 31)).isFalse();
+        assertThat(second.causes).containsEntry(key, ShortageCause.SHORTAGE_CAUSE_EXHAUSTED);
+    }
+
+    @Test
+    void aRunOnAnItemLeavesEveryStoreItsOwnGoods() {
+        long key = chain.addDeliveredItem(100, 100, 100);
+
+        for (int sale = 0; sale < 90; sale++) {
+            assertThat(chain.sellUnits(first, key, 1)).isTrue();
+        }
+
+        assertThat(chain.stores).allMatch(store -> store.getSlice(key) >= store.getStock(key));
+    }
+
+    @Test
+    void unlocatedStockIsHandedOutEvenIfItIsLessThanOneUnitAStore() {
+        long key = chain.importItem(2);
+        chain.runUntilConverged();
+
+        assertThat(chain.stores).extracting(store -> store.getExclusive(key)).containsExactlyInAnyOrder(0L, 1L, 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "10, false"})
+    void unlocatedStockIsRationedOnlyIfFewItemsSellOut(int itemCount, boolean isRationed) {
+        long[] keys =
+                LongStream.range(0, itemCount).map(_ -> chain.importItem(300)).toArray();
+        chain.runUntilConverged();
+
+        for (int sale = 0; sale < 90; sale++) {
+            for (long key : keys) {
+                assertThat(chain.sellUnits(chain.stores.get(sale % 3), key, 1)).isTrue();
+            }
+        }
+
+        assertThat(chain.getItem(keys[0]).getHeld() < 100).isEqualTo(isRationed);
+    }
+
+    private List<ItemView> listOvercommittedItems() {
+        return chain.ledger
+                .query(LedgerQuery.newBuilder()
+                        .setListOvercommittedItems(ModelChain.FIRST_PAGE)
+                        .build())
+                .getItemsList();
+    }
+}

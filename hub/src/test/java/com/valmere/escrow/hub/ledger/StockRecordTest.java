@@ -1,0 +1,156 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.RecountView;
+import com.valmere.escrow.hub.wire.StorePage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Counts, the stock import and found stock. */
+class StockRecordTest {
+    private final ModelChain chain = new ModelChain(3);
+    private final ModelStore first = chain.getStore(1);
+    private final ModelStore second = chain.getStore(2);
+
+    @Test
+    void anIncreaseComesOutOfUnlocatedStockFirst() {
+        long key = chain.importItem(30);
+        chain.runUntilConverged();
+
+        count(first, key, 20);
+        assertItem(key, 30, 10);
+        count(second, key, 25);
+
+        assertItem(key, 45, 0);
+        assertThat(listAdjustments()).containsExactly(15L);
+        assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(20);
+        assertThat(second.getSlice(key)).isGreaterThanOrEqualTo(25);
+    }
+
+    @Test
+    void aLossThatTheHubHasDeductedIsNotDeductedAgain() {
+        long key = chain.addDeliveredItem(20, 20);
+        chain.adjustStock(key, -5, "broken");
+        chain.runUntilConverged();
+
+        count(first, key, 12);
+
+        assertItem(key, 32, 0);
+        assertThat(listAdjustments()).containsExactly(-5L, -3L);
+    }
+
+    @Test
+    void aDecreaseRemovesAtMostWhatIsOnHand() {
+        long key = chain.addDeliveredItem(10);
+        assertThat(chain.sellUnits(second, key, 7)).isTrue();
+
+        count(first, key, 0);
+
+        assertItem(key, 0, 7);
+        assertThat(chain.getCompensations()).isEmpty();
+    }
+
+    @Test
+    void anImportSkipsCountedPairsAndStoresThatAreCutOff() {
+        long key = chain.addDeliveredItem(10);
+        chain.cutStore(second);
+
+        assertThat(chain.importStock(1, key, 14).getAppliedCount()).isEqualTo(1);
+        assertThat(chain.importStock(1, key, 99).getSkippedCount()).isEqualTo(1);
+        assertThat(chain.importStock(2, key, 5).getSkippedStoresList()).containsExactly(2);
+        assertThat(chain.importStock(1, key + 1, 5).getStatus()).isEqualTo(CommandResult.Status.STATUS_NOT_FOUND);
+        chain.runUntilConverged();
+
+        assertItem(key, 14, 0);
+        assertThat(first.getStock(key)).isEqualTo(14);
+    }
+
+    @Test
+    void aCountAtTheStoreSupersedesAnImportThatItHasNotSeen() {
+        long key = chain.addDeliveredItem(10);
+        first.count(key, 4);
+
+        chain.importStock(1, key, 30);
+        chain.runUntilConverged();
+
+        assertItem(key, 4, 0);
+        assertThat(first.getStock(key)).isEqualTo(4);
+    }
+
+    @Test
+    void aFindThatTheLedgerHadIsCancelled() {
+        long key = chain.importItem(30);
+        chain.runUntilConverged();
+
+        assertThat(first.sellFound(key, 4)).isTrue();
+        chain.runUntilConverged();
+
+        assertItem(key, 26, 30);
+        assertThat(first.getStock(key)).isEqualTo(-4);
+        assertThat(listRecounts()).isEmpty();
+    }
+
+    @Test
+    void aFindThatTheLedgerLackedStaysFoundUntilACount() {
+        long key = chain.addDeliveredItem(10);
+        assertThat(chain.sellUnits(first, key, 10)).isTrue();
+
+        assertThat(first.sellFound(key, 12)).isTrue();
+        chain.runUntilConverged();
+        assertThat(first.sellFound(key, 1)).isFalse();
+        assertThat(chain.getItem(key).getSold()).isEqualTo(22);
+        assertThat(listRecounts()).extracting(RecountView::getFound).containsExactly(12L);
+
+        count(first, key, 0);
+        assertThat(listRecounts()).isEmpty();
+        assertThat(first.sellFound(key, 12)).isTrue();
+    }
+
+    @Test
+    void nothingCanBeFoundOfALaunchOrOfAnItemWithoutOversell() {
+        long launch = chain.addEvenlySplitItem(30);
+        long strict = chain.addDeliveredItem(10);
+        chain.cutStore(second);
+        chain.setOversellLimit(strict, 0);
+        chain.healStore(second);
+
+        assertThat(chain.stores).noneMatch(store -> store.sellFound(launch, 1) || store.sellFound(strict, 1));
+    }
+
+    private void count(ModelStore store, long key, long stock) {
+        store.count(key, stock);
+        chain.runUntilConverged();
+    }
+
+    private void assertItem(long key, long expectedBalance, long expectedUnlocated) {
+        assertThat(chain.getItem(key))
+                .extracting(ItemView::getBalance, ItemView::getUnlocated)
+                .containsExactly(expectedBalance, expectedUnlocated);
+    }
+
+    private List<Long> listAdjustments() {
+        return chain
+                .ledger
+                .query(LedgerQuery.newBuilder()
+                        .setListFeed(ModelChain.FIRST_PAGE)
+                        .build())
+                .getFeedEntriesList()
+                .stream()
+                .filter(FeedEntry::hasAdjustment)
+                .map(entry -> entry.getAdjustment().getQuantity())
+                .toList();
+    }
+
+    private List<RecountView> listRecounts() {
+        return chain.ledger
+                .query(LedgerQuery.newBuilder()
+                        .setListRecounts(StorePage.newBuilder().setPage(ModelChain.FIRST_PAGE))
+                        .build())
+                .getRecountsList();
+    }
+}
