@@ -59,7 +59,7 @@ paths:
     post:
       tags: [store]
       operationId: createReturn
-      summary: Take goods back
+      summary: Take goods back, and refund points or a gift card
       description: |
         A return that exceeds its original is refused by the store that holds the original. Any other store
         accepts it, and the hub lists a discrepancy.
@@ -76,7 +76,10 @@ paths:
     post:
       tags: [store]
       operationId: createDelivery
-      summary: Book delivered or found goods
+      summary: Book delivered, transferred or found goods
+      description: |
+        The goods join the store's stock record and its slice at once. A store that is not connected accepts a sku that
+        it does not know, lists it in `pending_lines`, and books it when it learns the item.
       requestBody:
         required: true
         content:
@@ -90,7 +93,7 @@ paths:
     post:
       tags: [store]
       operationId: createWriteOff
-      summary: Remove damaged or lost goods
+      summary: Remove damaged, lost or transferred goods
       requestBody:
         required: true
         content:
@@ -99,6 +102,41 @@ paths:
       responses:
         '201': {$ref: '#/components/responses/Receipt'}
         '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/counts:
+    post:
+      tags: [store]
+      operationId: createCount
+      summary: Set the store's stock records to what lies in the store
+      description: |
+        A decrease lowers the slice at once. An increase reaches the slice when the hub has merged the count, which also
+        renews the item's found limit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/CountRequest'}
+      responses:
+        '201': {$ref: '#/components/responses/Receipt'}
+        '409': {$ref: '#/components/responses/Refusal'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/pending-deliveries:
+    get:
+      tags: [store]
+      operationId: listPendingDeliveries
+      summary: List the delivered lines whose sku the store does not know
+      responses:
+        '200': {$ref: '#/components/responses/PendingDeliveries'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/pending-deliveries/{sku}:
+    delete:
+      tags: [store]
+      operationId: discardPendingDeliveries
+      summary: Drop the pending lines of a wrong sku
+      parameters:
+        - $ref: '#/components/parameters/Sku'
+      responses:
+        '200': {$ref: '#/components/responses/PendingDeliveries'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/accounts:
     post:
@@ -1208,6 +1246,25 @@ components:
       content:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Refusal'}
+    PendingDeliveries:
+      description: All pending lines, oldest first.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [pending_lines]
+            properties:
+              pending_lines:
+                type: array
+                maxItems: 10000
+                items:
+                  type: object
+                  required: [till, sequence, sku, quantity]
+                  properties:
+                    till: {type: string}
+                    sequence: {$ref: '#/components/schemas/Count'}
+                    sku: {$ref: '#/components/schemas/Sku'}
+                    quantity: {$ref: '#/components/schemas/Quantity'}
     Item:
       description: The item's ledger entry.
       headers:
@@ -1260,6 +1317,8 @@ components:
         - 400, 401, 403, 404, 413: malformed, unauthenticated, not permitted, not found, too large. Nothing changed.
         - 410 `identity_expired`: the outcome has expired. The operation is not applied again; the hub has its record.
         - 422 `idempotency_conflict`: the identity was already used with a different body.
+        - 422 `upgrade_incomplete`: the request needs every hub node and all three of the store's nodes upgraded. Nothing
+          is recorded.
         - 429, 5xx (`overloaded`, `no_quorum`, `outcome_unknown`, `store_superseded`): the outcome is unknown. Send the
           same request again, to any node.
       content:
@@ -1306,7 +1365,7 @@ components:
     Lines:
       type: array
       maxItems: 1000
-      description: A sku may repeat. May be empty only if the operation moves points or spends a gift card.
+      description: A sku may repeat. May be empty only if the operation moves points or a gift card's balance.
       items:
         type: object
         additionalProperties: false
@@ -1315,6 +1374,29 @@ components:
           sku: {$ref: '#/components/schemas/Sku'}
           quantity: {$ref: '#/components/schemas/Quantity'}
           unit_price: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+    StockLines:
+      type: array
+      maxItems: 1000
+      items:
+        type: object
+        additionalProperties: false
+        required: [sku, quantity]
+        properties:
+          sku: {$ref: '#/components/schemas/Sku'}
+          quantity: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+          unit_price: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+    GiftCardAmount:
+      type: object
+      additionalProperties: false
+      required: [code, amount]
+      properties:
+        code: {$ref: '#/components/schemas/GiftCardCode'}
+        amount: {$ref: '#/components/schemas/Quantity'}
+    ShortageCause:
+      enum: [exhausted, partitioned, borrow_timeout, held_elsewhere]
+      description: |
+        The chain lacks the quantity; the store is cut off; the hub did not answer in time; or an unreachable store holds
+        it. Absent from a refusal that a store recorded in format version 1.
     Identity:
       type: object
       required: [till, sequence]
@@ -1336,13 +1418,11 @@ components:
         account: {$ref: '#/components/schemas/AccountNumber'}
         earn_points: {$ref: '#/components/schemas/Points'}
         redeem_points: {$ref: '#/components/schemas/Points'}
-        gift_card:
-          type: object
-          additionalProperties: false
-          required: [code, amount]
-          properties:
-            code: {$ref: '#/components/schemas/GiftCardCode'}
-            amount: {$ref: '#/components/schemas/Quantity'}
+        gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
+        goods_in_hand:
+          type: boolean
+          default: false
+          description: Books the units that the store cannot obtain as found stock, within `found_limit`.
     VoidRequest:
       $ref: '#/components/schemas/Write'
       unevaluatedProperties: false
@@ -1351,12 +1431,15 @@ components:
         original: {$ref: '#/components/schemas/Identity', unevaluatedProperties: false}
     ReturnRequest:
       $ref: '#/components/schemas/Write'
+      description: '`restore_points` and `gift_card` refund what `original` paid in those ways, and require it.'
       unevaluatedProperties: false
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         reverse_points: {$ref: '#/components/schemas/Points'}
+        restore_points: {$ref: '#/components/schemas/Points'}
+        gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
         restock: {type: boolean, default: true}
         original:
           $ref: '#/components/schemas/Identity'
@@ -1371,7 +1454,7 @@ components:
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
         reason:
-          enum: [delivery, found]
+          enum: [delivery, found, transfer]
           default: delivery
           description: '`found` is for goods on the shelf that the ledger lacks, and is refused while partitioned.'
     WriteOffRequest:
@@ -1380,6 +1463,14 @@ components:
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
+        reason: {enum: [write_off, transfer], default: write_off}
+    CountRequest:
+      $ref: '#/components/schemas/Write'
+      description: Each `quantity` is what lies in the store, and may be 0. An item may appear only once.
+      unevaluatedProperties: false
+      required: [lines]
+      properties:
+        lines: {$ref: '#/components/schemas/StockLines'}
     AccountSignupRequest:
       $ref: '#/components/schemas/Write'
       unevaluatedProperties: false
@@ -1411,19 +1502,24 @@ components:
 
     Receipt:
       $ref: '#/components/schemas/Write'
+      description: |
+        A sale with `goods_in_hand` has `found_lines`, which may be empty. A delivery has `pending_lines` if the store did
+        not know some skus. Those move no stock: each becomes a later delivery by the till `escrow:pending-delivery`.
       required: [store, type, position, recorded_at, mode]
       properties:
         store: {$ref: '#/components/schemas/Store'}
-        type: {enum: [sale, void, return, delivery, write_off, account_signup, gift_card_issue, supplier_charge]}
+        type: {enum: [sale, void, return, delivery, write_off, count, account_signup, gift_card_issue, supplier_charge]}
         position: {$ref: '#/components/schemas/Count', description: The index in the store's event log.}
         recorded_at: {type: string, format: date-time}
         mode: {$ref: '#/components/schemas/Mode'}
         code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
+        found_lines: {$ref: '#/components/schemas/StockLines'}
+        pending_lines: {$ref: '#/components/schemas/StockLines'}
     RecordedOperation:
       $ref: '#/components/schemas/Receipt'
       description: A receipt with the fields of its request.
       properties:
-        lines: {$ref: '#/components/schemas/Lines'}
+        lines: {$ref: '#/components/schemas/StockLines'}
         voided_sale: {type: object, description: 'For a void of a recorded sale, the fields of that sale.'}
     Problem:
       type: object
@@ -1452,6 +1548,7 @@ components:
             - item_blocked
             - voided
         mode: {$ref: '#/components/schemas/Mode'}
+        cause: {$ref: '#/components/schemas/ShortageCause'}
         short_lines:
           type: array
           items:
@@ -1461,12 +1558,18 @@ components:
               sku: {$ref: '#/components/schemas/Sku'}
               requested: {$ref: '#/components/schemas/Count'}
               available: {$ref: '#/components/schemas/Count', description: What the store could obtain.}
+              cause: {$ref: '#/components/schemas/ShortageCause'}
     StoreItem:
       type: object
-      required: [sku, slice, mode]
+      required: [sku, slice, slice_if_cut, stock, mode]
       properties:
         sku: {$ref: '#/components/schemas/Sku'}
         slice: {$ref: '#/components/schemas/Count', description: What the store may spend now.}
+        slice_if_cut: {type: integer, format: int64, minimum: 0, description: The slice with its standby part.}
+        stock:
+          type: [integer, 'null']
+          format: int64
+          description: The store's record, which may be negative. Null if the store does not carry the item.
         mode: {$ref: '#/components/schemas/Mode'}
     StoreBalance:
       type: object

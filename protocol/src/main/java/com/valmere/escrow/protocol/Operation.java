@@ -8,26 +8,74 @@ public sealed interface Operation {
     /** The value of an {@code accountKey} when the request names no account. */
     long NO_ACCOUNT = 0;
 
+    /** With {@code hasGoodsInHand}, units that the store cannot obtain are booked as found. */
     record Sale(
             List<Line> lines,
             long accountKey,
             long earnPoints,
             long redeemPoints,
-            @Nullable GiftCardAmount giftCard) implements Operation {}
+            @Nullable GiftCardAmount giftCard,
+            boolean hasGoodsInHand)
+            implements Operation {
+        public Sale(
+                List<Line> lines,
+                long accountKey,
+                long earnPoints,
+                long redeemPoints,
+                @Nullable GiftCardAmount giftCard) {
+            this(lines, accountKey, earnPoints, redeemPoints, giftCard, false);
+        }
+    }
 
     record VoidSale(Identity original) implements Operation {}
 
+    /** {@code restorePoints} and {@code giftCard} refund what the original paid in those ways. */
     record Return(
             List<Line> lines,
             long accountKey,
             long reversePoints,
             boolean restock,
-            @Nullable OriginalSale original) implements Operation {}
+            @Nullable OriginalSale original,
+            long restorePoints,
+            @Nullable GiftCardAmount giftCard)
+            implements Operation {
+        public Return(
+                List<Line> lines,
+                long accountKey,
+                long reversePoints,
+                boolean restock,
+                @Nullable OriginalSale original) {
+            this(lines, accountKey, reversePoints, restock, original, 0, null);
+        }
 
-    /** {@code isFound} marks goods that were on the shelf but not in the ledger. */
-    record Delivery(List<Line> lines, boolean isFound) implements Operation {}
+        public boolean hasRefund() {
+            return restorePoints > 0 || giftCard != null;
+        }
+    }
 
-    record WriteOff(List<Line> lines) implements Operation {}
+    /** @param original the delivery whose {@link PendingLine} this one books; null in a till's request */
+    record Delivery(
+            List<Line> lines,
+            DeliveryReason reason,
+            List<PendingLine> pendingLines,
+            @Nullable Identity original) implements Operation {
+        public Delivery(List<Line> lines) {
+            this(lines, DeliveryReason.DELIVERY);
+        }
+
+        public Delivery(List<Line> lines, DeliveryReason reason) {
+            this(lines, reason, List.of(), null);
+        }
+    }
+
+    record WriteOff(List<Line> lines, boolean isTransfer) implements Operation {
+        public WriteOff(List<Line> lines) {
+            this(lines, false);
+        }
+    }
+
+    /** Sets the store's stock record of each line's item. The items are distinct, and a quantity may be 0. */
+    record Count(List<Line> lines) implements Operation {}
 
     record AccountSignup(long accountKey) implements Operation {}
 

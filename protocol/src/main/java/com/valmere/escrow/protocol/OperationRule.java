@@ -19,13 +19,18 @@ public enum OperationRule {
             "all",
             ALLOW,
             "The goods are back. Reversed points that were already spent become a debt."),
-    DELIVERY(OperationType.DELIVERY, "reason delivery", ALLOW, "The goods have arrived, and can be sold at once."),
+    DELIVERY(
+            OperationType.DELIVERY,
+            "reason delivery or transfer",
+            ALLOW,
+            "The goods have arrived, and can be sold at once."),
     FOUND_STOCK(
             OperationType.DELIVERY,
             "reason found",
             BLOCK,
             "Only the ledger can tell that goods are missing from it, and not just from the slice."),
     WRITE_OFF(OperationType.WRITE_OFF, "all", BOUNDED, "It removes stock, as a sale does."),
+    COUNT(OperationType.COUNT, "all", ALLOW, "It states a fact. An increase reaches the slice after the heal."),
     ACCOUNT_SIGNUP(OperationType.ACCOUNT_SIGNUP, "all", BLOCK, "An account number must be unique in the chain."),
     GIFT_CARD_ISSUE(OperationType.GIFT_CARD_ISSUE, "all", BLOCK, "A code must be unique in the chain."),
     SUPPLIER_CHARGE(OperationType.SUPPLIER_CHARGE, "all", QUEUE, "A charge cannot be undone.");
@@ -49,8 +54,9 @@ public enum OperationRule {
                 sale.lines().isEmpty() && sale.redeemPoints() == 0 && sale.giftCard() == null ? EARNING : SALE;
             case Operation.VoidSale _ -> VOID;
             case Operation.Return _ -> RETURN;
-            case Operation.Delivery delivery -> delivery.isFound() ? FOUND_STOCK : DELIVERY;
+            case Operation.Delivery delivery -> delivery.reason() == DeliveryReason.FOUND ? FOUND_STOCK : DELIVERY;
             case Operation.WriteOff _ -> WRITE_OFF;
+            case Operation.Count _ -> COUNT;
             case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
             case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
             case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;

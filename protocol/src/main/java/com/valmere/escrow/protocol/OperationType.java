@@ -9,7 +9,8 @@ public enum OperationType {
     WRITE_OFF("write_off", "/v1/write-offs", 201),
     ACCOUNT_SIGNUP("account_signup", "/v1/accounts", 201),
     GIFT_CARD_ISSUE("gift_card_issue", "/v1/gift-cards", 201),
-    SUPPLIER_CHARGE("supplier_charge", "/v1/supplier-charges", 202);
+    SUPPLIER_CHARGE("supplier_charge", "/v1/supplier-charges", 202),
+    COUNT("count", "/v1/counts", 201);
 
     private final String apiName;
     private final String path;
@@ -28,6 +29,7 @@ public enum OperationType {
             case Operation.Return _ -> RETURN;
             case Operation.Delivery _ -> DELIVERY;
             case Operation.WriteOff _ -> WRITE_OFF;
+            case Operation.Count _ -> COUNT;
             case Operation.AccountSignup _ -> ACCOUNT_SIGNUP;
             case Operation.GiftCardIssue _ -> GIFT_CARD_ISSUE;
             case Operation.SupplierCharge _ -> SUPPLIER_CHARGE;

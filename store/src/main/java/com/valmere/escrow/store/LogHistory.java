@@ -51,7 +51,8 @@ final class LogHistory implements HistorySource {
                         outcome.getRecordedAtMs(),
                         ModeCodec.decodeMode(outcome.getMode()),
                         RequestCodec.decodeRequest(outcome.getRequest()),
-                        outcome.hasVoidedSale() ? RequestCodec.decodeSale(outcome.getVoidedSale()) : null));
+                        outcome.hasVoidedSale() ? RequestCodec.decodeSale(outcome.getVoidedSale()) : null,
+                        RequestCodec.decodeFoundLines(outcome)));
             }
             return true;
         });

@@ -30,6 +30,7 @@ import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.link.UplinkMonitor;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.SliceDigests;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import java.io.IOException;
@@ -141,7 +142,7 @@ public final class StoreNode implements Node {
                         200,
                         Map.of(
                                 "slice_digests",
-                                getState().computeSliceDigests(context.id().group())))));
+                                SliceDigests.computeDigests(context.id().group(), getState())))));
     }
 
     @Override
@@ -246,6 +247,11 @@ public final class StoreNode implements Node {
                 "queued_charges",
                 "Supplier charges that wait for the end of recovery.",
                 state -> state.getCharges().getChargeCount());
+        registerGauge("format_version", "The format version of the store's state.", StoreState::getFormatVersion);
+        registerGauge(
+                "pending_delivery_lines",
+                "Delivered lines whose sku the store does not know.",
+                state -> state.getPendingDeliveries().getLines().size());
         registerGauge(
                 "unmerged_events",
                 "Events that some shard has not merged; 0 on a follower.",

@@ -90,7 +90,7 @@ class BorrowTest {
         store.hubs.pushGrant(tea, 1);
 
         assertThat(store.await(waiting).body().path("short_lines"))
-                .hasToString("[{\"sku\":\"milk\",\"requested\":10,\"available\":7}]");
+                .hasToString("[{\"sku\":\"milk\",\"requested\":10,\"available\":7,\"cause\":\"exhausted\"}]");
         assertThat(store.getSlice("tea")).as("a basket is all or nothing").isEqualTo(1);
     }
 

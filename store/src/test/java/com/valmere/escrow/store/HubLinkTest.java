@@ -284,7 +284,9 @@ class HubLinkTest {
 
         assertThat(store.getMergedTotals(milk).spent).isEqualTo(200);
         assertThat(store.getMergedTotals(milk).credited).isEqualTo(20);
-        assertThat(store.getSlice("milk")).isEqualTo(800 + store.getMergedTotals(milk).retained);
+        assertThat(store.getMergedTotals(milk).retained).isEqualTo(20);
+        assertThat(store.getMergedTotals(milk).standbyChange).isEqualTo(20);
+        assertThat(store.getSlice("milk")).isEqualTo(800);
     }
 
     @Test

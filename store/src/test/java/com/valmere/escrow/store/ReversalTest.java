@@ -30,7 +30,7 @@ class ReversalTest {
         assertThat(getBalance()).isEqualTo(100);
         KeySum totals = store.getMergedTotals(cheese);
         assertThat(List.of(totals.spent, totals.credited, totals.unsold, totals.retained))
-                .containsExactly(10L, 10L, 10L, 0L);
+                .containsExactly(10L, 10L, 10L, 10L);
         assertThat(voidSale(sequence).getSummary()).isEqualTo("already_voided");
         assertThat(returnCheese(STORE, sequence, 1, 0).getSummary()).isEqualTo("exceeds_original");
     }

@@ -59,6 +59,10 @@ final class ScriptedHubs {
         return KeyQuantities.newBuilder().addKeys(key).addQuantities(quantity).build();
     }
 
+    void setFormatVersion(int version) {
+        shards.forEach(shard -> shard.formatVersion = version);
+    }
+
     ScriptedShard getShardOfKey(long key) {
         return shards.get(Keys.getShard(key, shards.size()) - 1);
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Borrow;
@@ -21,6 +22,7 @@ final class ScriptedShard {
     final List<SupplierCharge> charges = new ArrayList<>();
     final List<Report> acceptedReports = new ArrayList<>();
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
+    int formatVersion = FormatVersion.CURRENT;
     boolean hasOpenClaim;
     long epoch;
     long mergedPosition;
@@ -68,6 +70,7 @@ final class ScriptedShard {
         return Reply.newBuilder()
                 .setStore(StoreFixture.STORE)
                 .setShard(shard)
+                .setFormatVersion(formatVersion)
                 .setEpoch(epoch)
                 .setMode(mode)
                 .setCursor(cursor)
@@ -103,5 +106,10 @@ final class ScriptedShard {
         total.released += sum.released;
         total.overdraft += sum.overdraft;
         total.unsold += sum.unsold;
+        total.standbyChange += sum.standbyChange;
+        total.stockChange += sum.stockChange;
+        total.found += sum.found;
+        total.isDelivered |= sum.isDelivered;
+        total.isCounted |= sum.isCounted;
     }
 }

@@ -2,6 +2,7 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.Keys;
@@ -65,10 +66,15 @@ final class StoreFixture {
     }
 
     StoreFixture(long seed, StoreSettings settings) {
+        this(seed, settings, FormatVersion.CURRENT);
+    }
+
+    StoreFixture(long seed, StoreSettings settings, int shardFormatVersion) {
         this.settings = settings;
         simulator = new Simulator(seed, 2);
         setHubLink(LinkConditions.LOCAL.withRoundTripMs(HUB_ROUND_TRIP_MS));
         hubs = new ScriptedHubs(simulator);
+        hubs.setFormatVersion(shardFormatVersion);
         for (NodeId member : MEMBERS) {
             try {
                 RaftReplicaFactory.formatDisk(getHost(member).getDisk(), member);
@@ -154,6 +160,12 @@ final class StoreFixture {
         return key;
     }
 
+    /** Sends {@code directives} from the shard of {@code key}, and waits until the store has applied them. */
+    void applyDirectives(long key, Directive.Builder... directives) {
+        hubs.pushDirectives(hubs.getShardOfKey(key), directives);
+        waitForDirectives();
+    }
+
     void waitForDirectives() {
         simulator.runUntil(() -> hubs.shards.stream().noneMatch(ScriptedShard::hasPendingDirectives));
     }
@@ -215,6 +227,10 @@ final class StoreFixture {
 
     Answer get(String path) {
         return await(sendGet(getRunningNode(), path));
+    }
+
+    Answer delete(String path) {
+        return await(getHost(getRunningNode()).sendRequest("DELETE", path, Map.of(), new byte[0]));
     }
 
     CompletableFuture<HttpResponse> sendPost(NodeId node, String path, Map<String, ?> body) {

@@ -60,7 +60,7 @@ final class StoreTraffic implements OperationSource {
             }
             return draw < RETURNS ? createReturn(original) : createVoid(original);
         } else if (draw < DELIVERIES) {
-            return new Operation.Delivery(lines, false);
+            return new Operation.Delivery(lines);
         } else if (draw < WRITE_OFFS) {
             return new Operation.WriteOff(List.of(lines.getLast()));
         } else if (draw < SIGNUPS) {

@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.OperationParser;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,12 +72,12 @@ class TrafficTest {
     }
 
     @Test
-    void everyOperationOccursAndIsAValidRequest() {
+    void everyOperationButACountOccursAndIsAValidRequest() {
         OperationParser parser = new OperationParser(_ -> 0, GiftCardHasher.createInsecure());
         Map<OperationType, List<TillRequest>> byType =
                 REQUESTS.stream().collect(Collectors.groupingBy(request -> OperationType.of(request.operation())));
 
-        assertThat(byType).containsOnlyKeys(OperationType.values());
+        assertThat(byType).containsOnlyKeys(EnumSet.complementOf(EnumSet.of(OperationType.COUNT)));
         assertThat(byType.get(OperationType.RETURN)).hasSizeBetween(900, 1_100);
         assertThat(SALES).anyMatch(sale -> sale.giftCard() != null);
         byType.forEach((type, requests) -> requests.stream().limit(100).forEach(request -> {

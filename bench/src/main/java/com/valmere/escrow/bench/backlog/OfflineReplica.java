@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.SliceDigests;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.Attempt;
@@ -109,7 +110,7 @@ final class OfflineReplica implements Closeable {
                     .setDirectoryIndex(directory.getLedgerIndex(getState().getShard(accountKey)));
         }
         StoreCommand command = StoreCommand.newBuilder()
-                .setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
+                .setFormatVersion(getState().getFormatVersion())
                 .setWallTimeMs(baseCommand.getWallTimeMs() - ageMs)
                 .setRetentionTimeMs(baseCommand.getRetentionTimeMs())
                 .setAttempt(attempt)
@@ -149,8 +150,8 @@ final class OfflineReplica implements Closeable {
         LongStream blockChecksums = snapshots.getManifest().getStateFilesList().stream()
                 .flatMap(file -> file.getBlockChecksumsList().stream())
                 .mapToLong(Integer::longValue);
-        LongStream sliceDigests =
-                getState().computeSliceDigests(context.id().group()).stream().mapToLong(SliceDigest::digest);
+        LongStream sliceDigests = SliceDigests.computeDigests(context.id().group(), getState()).stream()
+                .mapToLong(SliceDigest::digest);
         return LongStream.concat(blockChecksums, sliceDigests)
                 .reduce(0, (hash, value) -> HashCommon.murmurHash3(hash + value));
     }

@@ -27,6 +27,7 @@ public record HistoryDigest(long operationCount, long hashSum, long firstPositio
                 hashLines(goods.lines(), products) + hashPoints(goods.accountKey(), 0, goods.reversePoints());
             case Operation.Delivery delivery -> hashLines(delivery.lines(), products);
             case Operation.WriteOff writeOff -> hashLines(writeOff.lines(), products);
+            case Operation.Count count -> hashLines(count.lines(), products);
             case Operation.AccountSignup signup -> hashPoints(signup.accountKey(), 0, 0);
             case Operation.VoidSale _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> 0;
         };

@@ -89,6 +89,7 @@ final class OutcomeRecorder {
             case Operation.Delivery delivery -> recordLines(delivery.lines(), 1, false, answeredNs);
             case Operation.WriteOff writeOff -> recordLines(writeOff.lines(), -1, false, sentNs);
             case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> {}
+            case Operation.Count _ -> throw new IllegalArgumentException("the generated traffic has no counts");
         }
     }
 
@@ -110,7 +111,11 @@ final class OutcomeRecorder {
             case Operation.AccountSignup _ ->
                 isBlockedByPartition(outcome) || "already_exists".equals(outcome.getCode());
             case Operation.GiftCardIssue _ -> isBlockedByPartition(outcome);
-            case Operation.VoidSale _, Operation.Return _, Operation.Delivery _, Operation.SupplierCharge _ -> false;
+            case Operation.VoidSale _,
+                    Operation.Return _,
+                    Operation.Delivery _,
+                    Operation.Count _,
+                    Operation.SupplierCharge _ -> false;
         };
         if (!isExpected) {
             result.errors().add("store " + store + " refused " + request.identity() + " with " + outcome.body());

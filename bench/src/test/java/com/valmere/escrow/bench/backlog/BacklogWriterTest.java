@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.backlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -15,7 +16,6 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreNode;
-import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.DirectiveBatch;
 import com.valmere.escrow.store.wire.ModeChange;
 import com.valmere.escrow.store.wire.Progress;
@@ -119,9 +119,8 @@ class BacklogWriterTest {
     private static Entry createEntry(int term, StoreCommand.Builder command) {
         return Entry.newBuilder()
                 .setTerm(term)
-                .addCommands(command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
-                        .build()
-                        .toByteString())
+                .addCommands(
+                        command.setFormatVersion(FormatVersion.CURRENT).build().toByteString())
                 .build();
     }
 }

@@ -4,6 +4,7 @@ import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.Chunk;
@@ -24,7 +25,6 @@ public final class Block {
     public static final int PREFIX_SIZE_BYTES = 9;
     public static final int MAX_SIZE_BYTES = 12 << 20;
 
-    private static final byte VERSION = 1;
     private static final int HEADER_SIZE_OFFSET = 1;
     private static final int CHECKSUM_OFFSET = 5;
 
@@ -36,14 +36,14 @@ public final class Block {
         this.bytes = bytes;
     }
 
-    static Block assemble(BlockHeader.Builder headerBuilder, ByteString body) {
+    static Block assemble(int version, BlockHeader.Builder headerBuilder, ByteString body) {
         BlockHeader header = headerBuilder
                 .setBodySizeBytes(body.size())
                 .setBodyChecksum(computeChecksum(body))
                 .build();
         ByteString headerBytes = header.toByteString();
         ByteBuffer prefix = ByteBuffer.allocate(PREFIX_SIZE_BYTES)
-                .put(VERSION)
+                .put((byte) version)
                 .putInt(headerBytes.size())
                 .putInt(computeChecksum(headerBytes));
         return new Block(
@@ -70,8 +70,10 @@ public final class Block {
         if (input.size() < PREFIX_SIZE_BYTES) {
             throw new MalformedBlockException("input size " + input.size() + " is below the block prefix size");
         }
-        if (input.byteAt(0) != VERSION) {
-            throw new MalformedBlockException("block version is " + input.byteAt(0) + ", expected " + VERSION);
+        int version = input.byteAt(0);
+        if (version < FormatVersion.V1 || version > FormatVersion.CURRENT) {
+            throw new MalformedBlockException(
+                    "block version is " + version + ", expected 1 to " + FormatVersion.CURRENT);
         }
         int headerSizeBytes = readInt(input, HEADER_SIZE_OFFSET);
         if (headerSizeBytes < 0 || headerSizeBytes > MAX_SIZE_BYTES) {

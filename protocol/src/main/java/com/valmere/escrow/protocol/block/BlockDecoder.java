@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.CodedInputStream;
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -27,6 +29,9 @@ public final class BlockDecoder {
     private static final long MAX_PLANES_SIZE_BYTES = 32 << 20;
 
     private static final int MAX_TEXT_SIZE_BYTES = 4 * Limits.MAX_TEXT_LENGTH;
+
+    /** The found lines of a block's last sale may exceed the encoder's limit. */
+    private static final int MAX_LINE_COUNT = Limits.MAX_LINE_COUNT + BlockEncoder.MAX_LINE_COUNT;
 
     private final BlockHeader header;
     private final long afterPosition;
@@ -55,10 +60,10 @@ public final class BlockDecoder {
         header = block.getHeader();
         readColumns(block);
         if (Integer.toUnsignedLong(header.getOperationCount()) > BlockEncoder.MAX_OPERATION_COUNT
-                || getReader(Column.ITEM).getLength() > BlockEncoder.MAX_LINE_COUNT) {
+                || getReader(Column.ITEM).getLength() > MAX_LINE_COUNT) {
             throw new MalformedBlockException(block + " has too many operations or lines");
         }
-        itemKeys = KeyDictionary.readKeys(getReader(Column.ITEM_DICTIONARY), BlockEncoder.MAX_LINE_COUNT);
+        itemKeys = KeyDictionary.readKeys(getReader(Column.ITEM_DICTIONARY), MAX_LINE_COUNT);
         accountKeys = KeyDictionary.readKeys(getReader(Column.ACCOUNT_DICTIONARY), header.getOperationCount());
         lastPriceByItem = new long[itemKeys.length];
         quantityColumnByItem = new ColumnReader[itemKeys.length];
@@ -113,8 +118,9 @@ public final class BlockDecoder {
         Operation operation = readOperation(flags);
         Operation.Sale voidedSale =
                 operation instanceof Operation.VoidSale && isSet(flags, Flags.HAS_ORIGINAL) ? readSale(flags) : null;
+        List<Line> foundLines = isSet(flags, Flags.HAS_FOUND_LINES) ? readLines() : List.of();
         TillRequest request = new TillRequest(identity, operation, reference, businessDate);
-        return new RecordedOperation(position, timeMs, getMode(flags), request, voidedSale);
+        return new RecordedOperation(position, timeMs, getMode(flags), request, voidedSale, foundLines);
     }
 
     private Identity readIdentity() throws MalformedBlockException {
@@ -131,12 +137,13 @@ public final class BlockDecoder {
             case Flags.SALE -> readSale(flags);
             case Flags.VOID -> new Operation.VoidSale(readOriginalIdentity());
             case Flags.RETURN -> readReturn(flags);
-            case Flags.DELIVERY -> new Operation.Delivery(readLines(), isSet(flags, Flags.IS_FOUND));
-            case Flags.WRITE_OFF -> new Operation.WriteOff(readLines());
+            case Flags.DELIVERY -> readDelivery(flags);
+            case Flags.WRITE_OFF -> new Operation.WriteOff(readLines(), isSet(flags, Flags.IS_TRANSFER));
+            case Flags.COUNT -> new Operation.Count(readLines());
             case Flags.ACCOUNT_SIGNUP -> new Operation.AccountSignup(readAccount(flags));
             case Flags.GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(readGiftCard());
             case Flags.SUPPLIER_CHARGE -> new Operation.SupplierCharge(readText(), readOtherNumber());
-            default -> throw new AssertionError("TYPE_MASK has three bits");
+            default -> throw new MalformedBlockException("flags " + flags + " have no known operation type");
         };
     }
 
@@ -146,7 +153,8 @@ public final class BlockDecoder {
                 readAccount(flags),
                 getReader(Column.EARNED_POINTS).read(),
                 getReader(Column.DEBITED_POINTS).read(),
-                isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null);
+                isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null,
+                isSet(flags, Flags.HAS_GOODS_IN_HAND));
     }
 
     private Operation.Return readReturn(int flags) throws MalformedBlockException {
@@ -157,7 +165,25 @@ public final class BlockDecoder {
                 isSet(flags, Flags.IS_RESTOCKED),
                 isSet(flags, Flags.HAS_ORIGINAL)
                         ? new Operation.OriginalSale((int) readOtherNumber(), readOriginalIdentity())
-                        : null);
+                        : null,
+                isSet(flags, Flags.HAS_REFUND) ? readOtherNumber() : 0,
+                isSet(flags, Flags.HAS_GIFT_CARD) ? readGiftCard() : null);
+    }
+
+    private Operation.Delivery readDelivery(int flags) throws MalformedBlockException {
+        return new Operation.Delivery(
+                readLines(),
+                DeliveryReason.of(isSet(flags, Flags.IS_FOUND), isSet(flags, Flags.IS_TRANSFER)),
+                isSet(flags, Flags.HAS_PENDING_LINES) ? readPendingLines() : List.of(),
+                isSet(flags, Flags.HAS_ORIGINAL_DELIVERY) ? readOriginalIdentity() : null);
+    }
+
+    private List<PendingLine> readPendingLines() throws MalformedBlockException {
+        PendingLine[] lines = new PendingLine[getReader(Column.LINE_COUNT).readBelow(Limits.MAX_LINE_COUNT + 1)];
+        for (int i = 0; i < lines.length; i++) {
+            lines[i] = new PendingLine(readText(), readOtherNumber(), readOtherNumber() + Line.NO_PRICE);
+        }
+        return Arrays.asList(lines);
     }
 
     private List<Line> readLines() throws MalformedBlockException {

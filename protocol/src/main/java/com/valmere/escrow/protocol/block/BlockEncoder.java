@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
@@ -24,7 +26,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one {@link Block}. Equal operations give equal bytes. Not thread-safe. */
+/**
+ * Builds one {@link Block}, of the lowest version that can hold its operations. Equal operations give equal bytes. Not
+ * thread-safe.
+ */
 public final class BlockEncoder {
     /** Large enough that the dictionaries cost few bytes a sale; small enough to decode for one lookup. */
     static final int MAX_OPERATION_COUNT = 32_768;
@@ -42,6 +47,8 @@ public final class BlockEncoder {
     private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
     private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
     private long lastPosition;
+    private int pendingLineCount;
+    private int version = FormatVersion.V1;
 
     public BlockEncoder(int store, long afterPosition) {
         header.setStore(store).setAfterPosition(afterPosition);
@@ -73,7 +80,7 @@ public final class BlockEncoder {
     public boolean isFull() {
         return header.getIsPruned()
                 || header.getOperationCount() == MAX_OPERATION_COUNT
-                || items.getUseCount() > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
+                || items.getUseCount() + pendingLineCount > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
                 || getWriter(Column.TEXT).getLength() >= MAX_TEXT_SIZE_BYTES
                 || indexByTill.size() == MAX_TILL_COUNT;
     }
@@ -102,7 +109,14 @@ public final class BlockEncoder {
         flags |= addOptionalText(request.reference(), Flags.HAS_REFERENCE);
         flags |= addOptionalText(request.businessDate(), Flags.HAS_BUSINESS_DATE);
         flags |= addOperation(request.operation(), recorded.voidedSale());
+        if (!recorded.foundLines().isEmpty()) {
+            addLines(recorded.foundLines());
+            flags |= Flags.HAS_FOUND_LINES;
+        }
         getWriter(Column.FLAGS).add(flags);
+        if ((flags & ~Flags.VERSION_1_MASK) != 0) {
+            version = FormatVersion.CURRENT;
+        }
         if ((flags & Flags.HAS_ORIGINAL) != 0) {
             header.setReversalCount(header.getReversalCount() + 1);
         }
@@ -127,7 +141,8 @@ public final class BlockEncoder {
         } catch (IOException e) {
             throw new UncheckedIOException("writing to memory failed", e);
         }
-        return Block.assemble(header.setLastPosition(blockLastPosition).setIsFull(isFull()), body.toByteString());
+        return Block.assemble(
+                version, header.setLastPosition(blockLastPosition).setIsFull(isFull()), body.toByteString());
     }
 
     private void addIdentity(Identity identity) {
@@ -155,13 +170,14 @@ public final class BlockEncoder {
                 yield Flags.VOID | (voidedSale == null ? 0 : Flags.HAS_ORIGINAL | addSale(voidedSale));
             }
             case Operation.Return saleReturn -> Flags.RETURN | addReturn(saleReturn);
-            case Operation.Delivery delivery -> {
-                addLines(delivery.lines());
-                yield Flags.DELIVERY | (delivery.isFound() ? Flags.IS_FOUND : 0);
-            }
+            case Operation.Delivery delivery -> Flags.DELIVERY | addDelivery(delivery);
             case Operation.WriteOff writeOff -> {
                 addLines(writeOff.lines());
-                yield Flags.WRITE_OFF;
+                yield Flags.WRITE_OFF | (writeOff.isTransfer() ? Flags.IS_TRANSFER : 0);
+            }
+            case Operation.Count count -> {
+                addLines(count.lines());
+                yield Flags.COUNT;
             }
             case Operation.AccountSignup signup -> Flags.ACCOUNT_SIGNUP | addAccount(signup.accountKey());
             case Operation.GiftCardIssue issue -> Flags.GIFT_CARD_ISSUE | addGiftCard(issue.giftCard());
@@ -177,7 +193,9 @@ public final class BlockEncoder {
         addLines(sale.lines());
         getWriter(Column.EARNED_POINTS).add(sale.earnPoints());
         getWriter(Column.DEBITED_POINTS).add(sale.redeemPoints());
-        return addAccount(sale.accountKey()) | addGiftCard(sale.giftCard());
+        return addAccount(sale.accountKey())
+                | addGiftCard(sale.giftCard())
+                | (sale.hasGoodsInHand() ? Flags.HAS_GOODS_IN_HAND : 0);
     }
 
     private int addReturn(Operation.Return saleReturn) {
@@ -185,12 +203,45 @@ public final class BlockEncoder {
         getWriter(Column.DEBITED_POINTS).add(saleReturn.reversePoints());
         int flags = addAccount(saleReturn.accountKey()) | (saleReturn.restock() ? Flags.IS_RESTOCKED : 0);
         Operation.OriginalSale original = saleReturn.original();
-        if (original == null) {
+        if (original != null) {
+            getWriter(Column.OTHER_NUMBER).add(original.store());
+            addOriginalIdentity(original.identity());
+            flags |= Flags.HAS_ORIGINAL;
+        }
+        if (saleReturn.hasRefund()) {
+            getWriter(Column.OTHER_NUMBER).add(saleReturn.restorePoints());
+            flags |= Flags.HAS_REFUND | addGiftCard(saleReturn.giftCard());
+        }
+        return flags;
+    }
+
+    private int addDelivery(Operation.Delivery delivery) {
+        addLines(delivery.lines());
+        int flags = switch (delivery.reason()) {
+            case DELIVERY -> 0;
+            case FOUND -> Flags.IS_FOUND;
+            case TRANSFER -> Flags.IS_TRANSFER;
+        };
+        flags |= addPendingLines(delivery.pendingLines());
+        if (delivery.original() == null) {
             return flags;
         }
-        getWriter(Column.OTHER_NUMBER).add(original.store());
-        addOriginalIdentity(original.identity());
-        return flags | Flags.HAS_ORIGINAL;
+        addOriginalIdentity(delivery.original());
+        return flags | Flags.HAS_ORIGINAL_DELIVERY;
+    }
+
+    private int addPendingLines(List<PendingLine> lines) {
+        if (lines.isEmpty()) {
+            return 0;
+        }
+        pendingLineCount += lines.size();
+        getWriter(Column.LINE_COUNT).add(lines.size());
+        for (PendingLine line : lines) {
+            addText(line.sku());
+            getWriter(Column.OTHER_NUMBER).add(line.quantity());
+            getWriter(Column.OTHER_NUMBER).add(line.unitPrice() - Line.NO_PRICE);
+        }
+        return Flags.HAS_PENDING_LINES;
     }
 
     private void addLines(List<Line> lines) {

@@ -29,7 +29,7 @@ enum Column {
     EARNED_POINTS,
     /** Redeemed or reversed. */
     DEBITED_POINTS,
-    /** The numbers of rare fields: gift cards, originals and supplier charges. */
+    /** The numbers of rare fields: gift cards, refunds, pending lines, originals and supplier charges. */
     OTHER_NUMBER,
     TEXT_LENGTH,
     /** One value a byte of UTF-8. */

@@ -5,7 +5,9 @@ import java.util.List;
 
 /** The bits of a {@link Column#FLAGS} value. */
 final class Flags {
-    static final int TYPE_MASK = 0b111;
+    /** Version 1 uses every value of the lowest three bits, so the type has a fourth bit above its flags. */
+    static final int TYPE_MASK = 1 << 12 | 0b111;
+
     static final int SALE = 0;
     static final int VOID = 1;
     static final int RETURN = 2;
@@ -14,6 +16,7 @@ final class Flags {
     static final int ACCOUNT_SIGNUP = 5;
     static final int GIFT_CARD_ISSUE = 6;
     static final int SUPPLIER_CHARGE = 7;
+    static final int COUNT = 1 << 12;
 
     /** Two bits hold an index into {@link #MODES}. */
     static final int MODE_SHIFT = 3;
@@ -32,6 +35,16 @@ final class Flags {
     static final int HAS_BUSINESS_DATE = 1 << 9;
     static final int IS_RESTOCKED = 1 << 10;
     static final int IS_FOUND = 1 << 11;
+
+    /** The bits that a block of version 1 may use. */
+    static final int VERSION_1_MASK = (1 << 12) - 1;
+
+    static final int IS_TRANSFER = 1 << 13;
+    static final int HAS_GOODS_IN_HAND = 1 << 14;
+    static final int HAS_FOUND_LINES = 1 << 15;
+    static final int HAS_REFUND = 1 << 16;
+    static final int HAS_PENDING_LINES = 1 << 17;
+    static final int HAS_ORIGINAL_DELIVERY = 1 << 18;
 
     private Flags() {}
 }

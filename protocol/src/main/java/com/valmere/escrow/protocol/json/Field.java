@@ -19,6 +19,8 @@ public enum Field {
     EARN_POINTS,
     REDEEM_POINTS,
     REVERSE_POINTS,
+    RESTORE_POINTS,
+    GOODS_IN_HAND,
     GIFT_CARD,
     CODE,
     AMOUNT,

@@ -7,17 +7,17 @@ import org.jspecify.annotations.Nullable;
  * An order-sensitive 64-bit hash that detects the accidental reuse of an identity. Outcomes store it for a week, so a
  * change to the function is a change of format.
  */
-final class Fingerprint {
+public final class Fingerprint {
     private static final long INCREMENT = 0x9E3779B97F4A7C15L;
 
     private long state;
 
-    Fingerprint addLong(long value) {
+    public Fingerprint addLong(long value) {
         state = HashCommon.murmurHash3((state + INCREMENT) ^ value);
         return this;
     }
 
-    Fingerprint addText(@Nullable String text) {
+    public Fingerprint addText(@Nullable String text) {
         if (text == null) {
             return addLong(-1);
         }
@@ -33,7 +33,7 @@ final class Fingerprint {
         return addLong(word);
     }
 
-    long getValue() {
+    public long getValue() {
         return state;
     }
 }

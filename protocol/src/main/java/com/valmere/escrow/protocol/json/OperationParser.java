@@ -2,11 +2,13 @@ package com.valmere.escrow.protocol.json;
 
 import static java.util.Objects.requireNonNull;
 
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import java.util.List;
@@ -21,12 +23,20 @@ public final class OperationParser {
     private static final int CODE_SUFFIX_LENGTH = 4;
 
     private static final Schema SALE = createWriteSchema(
-            Field.LINES.bit, Field.toSet(Field.ACCOUNT, Field.EARN_POINTS, Field.REDEEM_POINTS, Field.GIFT_CARD));
+            Field.LINES.bit,
+            Field.toSet(Field.ACCOUNT, Field.EARN_POINTS, Field.REDEEM_POINTS, Field.GIFT_CARD, Field.GOODS_IN_HAND));
     private static final Schema VOID = createWriteSchema(Field.ORIGINAL.bit, 0);
     private static final Schema RETURN = createWriteSchema(
-            Field.LINES.bit, Field.toSet(Field.ACCOUNT, Field.REVERSE_POINTS, Field.RESTOCK, Field.ORIGINAL));
-    private static final Schema DELIVERY = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
-    private static final Schema WRITE_OFF = createWriteSchema(Field.LINES.bit, 0);
+            Field.LINES.bit,
+            Field.toSet(
+                    Field.ACCOUNT,
+                    Field.REVERSE_POINTS,
+                    Field.RESTOCK,
+                    Field.ORIGINAL,
+                    Field.RESTORE_POINTS,
+                    Field.GIFT_CARD));
+    private static final Schema STOCK_MOVEMENT = createWriteSchema(Field.LINES.bit, Field.REASON.bit);
+    private static final Schema COUNT = createWriteSchema(Field.LINES.bit, 0);
     private static final Schema ACCOUNT_SIGNUP = createWriteSchema(Field.ACCOUNT.bit, 0);
     private static final Schema GIFT_CARD_ISSUE = createWriteSchema(Field.AMOUNT.bit, 0);
     private static final Schema SUPPLIER_CHARGE = createWriteSchema(Field.toSet(Field.SUPPLIER, Field.AMOUNT), 0);
@@ -45,13 +55,22 @@ public final class OperationParser {
 
     /** @param newGiftCardCode the code of the card that a gift-card issue creates; null for any other type */
     public ParsedRequest parseRequest(OperationType type, byte[] body, @Nullable String newGiftCardCode) {
-        RequestFields fields = RequestFields.parse(body, getSchema(type), catalog);
+        RequestFields fields = RequestFields.parse(body, type, getSchema(type), catalog);
+        if (fields.getIdentity().till().equals(PendingLine.TILL)) {
+            throw InvalidRequestException.ofField("till", "must not be the reserved name " + PendingLine.TILL);
+        }
         Operation operation = switch (type) {
             case SALE -> createSale(fields);
             case VOID -> createVoid(fields);
             case RETURN -> createReturn(fields);
-            case DELIVERY -> new Operation.Delivery(requireLines(fields), fields.isFound);
-            case WRITE_OFF -> new Operation.WriteOff(requireLines(fields));
+            case DELIVERY ->
+                new Operation.Delivery(
+                        requireLines(fields),
+                        DeliveryReason.of(fields.isFound, fields.isTransfer),
+                        fields.unknownLines,
+                        null);
+            case WRITE_OFF -> new Operation.WriteOff(requireLines(fields), fields.isTransfer);
+            case COUNT -> new Operation.Count(requireLines(fields));
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(fields.accountKey);
             case GIFT_CARD_ISSUE ->
                 new Operation.GiftCardIssue(
@@ -65,7 +84,7 @@ public final class OperationParser {
     }
 
     public Prefetch parsePrefetch(byte[] body) {
-        RequestFields fields = RequestFields.parse(body, PREFETCH, catalog);
+        RequestFields fields = RequestFields.parse(body, null, PREFETCH, catalog);
         if (fields.lineCount == 0 && fields.accountKey == Operation.NO_ACCOUNT) {
             throw InvalidRequestException.ofField("lines", "or account is required");
         }
@@ -74,7 +93,7 @@ public final class OperationParser {
 
     /** Returns the key of the gift card whose code the body holds. */
     public long parseGiftCardLookup(byte[] body) {
-        return hasher.computeKey(requireNonNull(RequestFields.parse(body, GIFT_CARD_LOOKUP, catalog).code));
+        return hasher.computeKey(requireNonNull(RequestFields.parse(body, null, GIFT_CARD_LOOKUP, catalog).code));
     }
 
     private static Schema createWriteSchema(long requiredFields, long optionalFields) {
@@ -88,8 +107,8 @@ public final class OperationParser {
             case SALE -> SALE;
             case VOID -> VOID;
             case RETURN -> RETURN;
-            case DELIVERY -> DELIVERY;
-            case WRITE_OFF -> WRITE_OFF;
+            case DELIVERY, WRITE_OFF -> STOCK_MOVEMENT;
+            case COUNT -> COUNT;
             case ACCOUNT_SIGNUP -> ACCOUNT_SIGNUP;
             case GIFT_CARD_ISSUE -> GIFT_CARD_ISSUE;
             case SUPPLIER_CHARGE -> SUPPLIER_CHARGE;
@@ -99,10 +118,11 @@ public final class OperationParser {
     private Operation createSale(RequestFields fields) {
         requireAccountFor(Field.EARN_POINTS, fields.earnPoints, fields);
         requireAccountFor(Field.REDEEM_POINTS, fields.redeemPoints, fields);
-        Operation.GiftCardAmount giftCard = fields.code == null ? null : createGiftCard(fields.code, fields.amount);
+        Operation.GiftCardAmount giftCard = findGiftCard(fields);
         boolean movesValue = fields.earnPoints > 0 || fields.redeemPoints > 0 || giftCard != null;
         List<Line> lines = movesValue ? fields.lines : requireLines(fields);
-        return new Operation.Sale(lines, fields.accountKey, fields.earnPoints, fields.redeemPoints, giftCard);
+        return new Operation.Sale(
+                lines, fields.accountKey, fields.earnPoints, fields.redeemPoints, giftCard, fields.hasGoodsInHand);
     }
 
     private static Operation createVoid(RequestFields fields) {
@@ -113,15 +133,26 @@ public final class OperationParser {
         return new Operation.VoidSale(original);
     }
 
-    private static Operation createReturn(RequestFields fields) {
+    private Operation createReturn(RequestFields fields) {
         requireAccountFor(Field.REVERSE_POINTS, fields.reversePoints, fields);
+        requireAccountFor(Field.RESTORE_POINTS, fields.restorePoints, fields);
         RequestFields original = fields.original;
+        boolean hasRefund = fields.restorePoints > 0 || fields.code != null;
+        if (hasRefund && original == null) {
+            throw InvalidRequestException.ofField("original", "is required with gift_card or restore_points");
+        }
         return new Operation.Return(
-                fields.reversePoints > 0 ? fields.lines : requireLines(fields),
+                fields.reversePoints > 0 || hasRefund ? fields.lines : requireLines(fields),
                 fields.accountKey,
                 fields.reversePoints,
                 fields.restock,
-                original == null ? null : new Operation.OriginalSale(original.store, original.getIdentity()));
+                original == null ? null : new Operation.OriginalSale(original.store, original.getIdentity()),
+                fields.restorePoints,
+                findGiftCard(fields));
+    }
+
+    private Operation.@Nullable GiftCardAmount findGiftCard(RequestFields fields) {
+        return fields.code == null ? null : createGiftCard(fields.code, fields.amount);
     }
 
     private Operation.GiftCardAmount createGiftCard(String code, long amount) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import java.time.Instant;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.util.ByteArrayBuilder;
@@ -85,6 +87,9 @@ public final class OperationWriter {
         if (request.operation() instanceof Operation.GiftCardIssue issue) {
             json.writeStringProperty("code", codeOfGiftCard.apply(issue.giftCard()));
         }
+        if (request.operation() instanceof Operation.Sale sale && sale.hasGoodsInHand()) {
+            writeLines(json, "found_lines", recorded.foundLines());
+        }
         if (recorded.voidedSale() != null) {
             json.writeObjectPropertyStart("voided_sale");
             writeSaleFields(json, recorded.voidedSale());
@@ -109,17 +114,16 @@ public final class OperationWriter {
         }
         switch (request.operation()) {
             case Operation.Sale sale -> writeSaleFields(json, sale);
-            case Operation.VoidSale voidSale -> {
-                json.writeObjectPropertyStart("original");
-                writeIdentityFields(json, voidSale.original());
-                json.writeEndObject();
-            }
+            case Operation.VoidSale voidSale -> writeOriginal(json, voidSale.original());
             case Operation.Return saleReturn -> writeReturnFields(json, saleReturn);
-            case Operation.Delivery delivery -> {
-                writeLines(json, delivery.lines());
-                json.writeStringProperty("reason", delivery.isFound() ? "found" : "delivery");
+            case Operation.Delivery delivery -> writeDeliveryFields(json, delivery);
+            case Operation.WriteOff writeOff -> {
+                writeLines(json, "lines", writeOff.lines());
+                if (writeOff.isTransfer()) {
+                    json.writeStringProperty("reason", "transfer");
+                }
             }
-            case Operation.WriteOff writeOff -> writeLines(json, writeOff.lines());
+            case Operation.Count count -> writeLines(json, "lines", count.lines());
             case Operation.AccountSignup signup -> writeAccount(json, signup.accountKey());
             case Operation.GiftCardIssue issue ->
                 json.writeNumberProperty("amount", issue.giftCard().amount());
@@ -131,22 +135,40 @@ public final class OperationWriter {
     }
 
     private void writeSaleFields(JsonGenerator json, Operation.Sale sale) {
-        writeLines(json, sale.lines());
+        writeLines(json, "lines", sale.lines());
         writeAccount(json, sale.accountKey());
         writePoints(json, "earn_points", sale.earnPoints());
         writePoints(json, "redeem_points", sale.redeemPoints());
-        if (sale.giftCard() != null) {
+        writeGiftCard(json, sale.giftCard());
+        if (sale.hasGoodsInHand()) {
+            json.writeBooleanProperty("goods_in_hand", true);
+        }
+    }
+
+    private void writeGiftCard(JsonGenerator json, Operation.@Nullable GiftCardAmount giftCard) {
+        if (giftCard != null) {
             json.writeObjectPropertyStart("gift_card");
-            json.writeStringProperty("code", codeOfGiftCard.apply(sale.giftCard()));
-            json.writeNumberProperty("amount", sale.giftCard().amount());
+            json.writeStringProperty("code", codeOfGiftCard.apply(giftCard));
+            json.writeNumberProperty("amount", giftCard.amount());
             json.writeEndObject();
         }
     }
 
+    private void writeDeliveryFields(JsonGenerator json, Operation.Delivery delivery) {
+        writeLines(json, "lines", delivery.lines());
+        json.writeStringProperty("reason", delivery.reason().getApiName());
+        writePendingLines(json, delivery.pendingLines());
+        if (delivery.original() != null) {
+            writeOriginal(json, delivery.original());
+        }
+    }
+
     private void writeReturnFields(JsonGenerator json, Operation.Return saleReturn) {
-        writeLines(json, saleReturn.lines());
+        writeLines(json, "lines", saleReturn.lines());
         writeAccount(json, saleReturn.accountKey());
         writePoints(json, "reverse_points", saleReturn.reversePoints());
+        writePoints(json, "restore_points", saleReturn.restorePoints());
+        writeGiftCard(json, saleReturn.giftCard());
         json.writeBooleanProperty("restock", saleReturn.restock());
         if (saleReturn.original() != null) {
             json.writeObjectPropertyStart("original");
@@ -156,18 +178,37 @@ public final class OperationWriter {
         }
     }
 
-    private void writeLines(JsonGenerator json, List<Line> lines) {
-        json.writeArrayPropertyStart("lines");
+    public void writeLines(JsonGenerator json, String name, List<Line> lines) {
+        json.writeArrayPropertyStart(name);
         for (Line line : lines) {
-            json.writeStartObject();
-            json.writeStringProperty("sku", skuOfKey.apply(line.itemKey()));
-            json.writeNumberProperty("quantity", line.quantity());
-            if (line.unitPrice() != Line.NO_PRICE) {
-                json.writeNumberProperty("unit_price", line.unitPrice());
-            }
-            json.writeEndObject();
+            writeLine(json, skuOfKey.apply(line.itemKey()), line.quantity(), line.unitPrice());
         }
         json.writeEndArray();
+    }
+
+    /** Writes nothing if {@code lines} is empty. */
+    public static void writePendingLines(JsonGenerator json, List<PendingLine> lines) {
+        if (!lines.isEmpty()) {
+            json.writeArrayPropertyStart("pending_lines");
+            lines.forEach(line -> writeLine(json, line.sku(), line.quantity(), line.unitPrice()));
+            json.writeEndArray();
+        }
+    }
+
+    private static void writeLine(JsonGenerator json, String sku, long quantity, long unitPrice) {
+        json.writeStartObject();
+        json.writeStringProperty("sku", sku);
+        json.writeNumberProperty("quantity", quantity);
+        if (unitPrice != Line.NO_PRICE) {
+            json.writeNumberProperty("unit_price", unitPrice);
+        }
+        json.writeEndObject();
+    }
+
+    private static void writeOriginal(JsonGenerator json, Identity original) {
+        json.writeObjectPropertyStart("original");
+        writeIdentityFields(json, original);
+        json.writeEndObject();
     }
 
     /** Equals {@link Instant#toString}, whose general formatter took half of the time of a receipt. */

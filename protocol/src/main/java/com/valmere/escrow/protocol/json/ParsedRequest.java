@@ -9,6 +9,6 @@ import java.util.List;
  * @param fingerprint a hash of the request's content. Whitespace, field order, the spelling of a GTIN, explicit default
  *     values, the catalog and the code of a newly issued gift card do not change it.
  * @param unknownSkus the distinct skus that the catalog does not have, as the till wrote them. The request omits their
- *     lines, so it must be refused unless this list is empty.
+ *     lines, except that a delivery keeps them as its pending lines.
  */
 public record ParsedRequest(TillRequest request, long fingerprint, List<String> unknownSkus) {}

@@ -4,9 +4,12 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +27,7 @@ final class RequestFields {
 
     final List<Line> lines = new ArrayList<>();
     final Set<String> unknownSkus = new LinkedHashSet<>();
+    final List<PendingLine> unknownLines = new ArrayList<>();
 
     /** Includes the lines of unknown items. */
     int lineCount;
@@ -38,6 +42,8 @@ final class RequestFields {
     long earnPoints;
     long redeemPoints;
     long reversePoints;
+    long restorePoints;
+    boolean hasGoodsInHand;
 
     @Nullable
     String code;
@@ -50,9 +56,12 @@ final class RequestFields {
     int store;
     boolean restock = true;
     boolean isFound;
+    boolean isTransfer;
     String supplier = "";
 
     private final ToLongFunction<String> catalog;
+    private final @Nullable OperationType type;
+    private final Set<String> countedSkus;
     private final Fingerprint linesFingerprint = new Fingerprint();
     private String till = "";
     private long sequence;
@@ -60,12 +69,16 @@ final class RequestFields {
     private long quantity;
     private long unitPrice;
 
-    private RequestFields(ToLongFunction<String> catalog) {
+    private RequestFields(@Nullable OperationType type, ToLongFunction<String> catalog) {
+        this.type = type;
+        this.countedSkus = type == OperationType.COUNT ? new HashSet<>() : Set.of();
         this.catalog = catalog;
     }
 
-    static RequestFields parse(byte[] body, Schema schema, ToLongFunction<String> catalog) {
-        RequestFields fields = new RequestFields(catalog);
+    /** @param type null if the request is not a write */
+    static RequestFields parse(
+            byte[] body, @Nullable OperationType type, Schema schema, ToLongFunction<String> catalog) {
+        RequestFields fields = new RequestFields(type, catalog);
         StrictJsonReader.readDocument(body, reader -> fields.readObject(reader, schema));
         return fields;
     }
@@ -80,16 +93,20 @@ final class RequestFields {
         fingerprint.addLong(earnPoints).addLong(redeemPoints).addLong(reversePoints);
         fingerprint.addText(code).addLong(amount).addText(supplier).addLong(store);
         fingerprint.addLong(restock ? 1 : 0).addLong(isFound ? 1 : 0);
+        // A request that version 1 could express keeps the fingerprint that its stored outcome has.
+        if (restorePoints > 0 || hasGoodsInHand || isTransfer) {
+            fingerprint.addLong(restorePoints).addLong(hasGoodsInHand ? 1 : 0).addLong(isTransfer ? 1 : 0);
+        }
         if (original != null) {
             original.addTo(fingerprint);
         }
     }
 
     private void readObject(StrictJsonReader reader, Schema schema) {
-        reader.readObject(schema, field -> readValue(reader, schema, field));
+        reader.readObject(schema, field -> readValue(reader, field));
     }
 
-    private void readValue(StrictJsonReader reader, Schema schema, Field field) {
+    private void readValue(StrictJsonReader reader, Field field) {
         switch (field) {
             case TILL -> till = readTill(reader);
             case SEQUENCE -> sequence = reader.readInteger(0, Long.MAX_VALUE);
@@ -97,26 +114,35 @@ final class RequestFields {
             case BUSINESS_DATE -> businessDate = reader.readText(0, Limits.MAX_TEXT_LENGTH);
             case LINES -> reader.readArray(() -> readLine(reader));
             case SKU -> sku = reader.readText(1, Skus.MAX_LENGTH);
-            case QUANTITY -> quantity = reader.readInteger(1, Limits.MAX_QUANTITY);
+            case QUANTITY -> quantity = reader.readInteger(type == OperationType.COUNT ? 0 : 1, Limits.MAX_QUANTITY);
             case UNIT_PRICE -> unitPrice = reader.readInteger(0, Limits.MAX_QUANTITY);
             case ACCOUNT -> accountKey = reader.readAccountKey();
             case EARN_POINTS -> earnPoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case REDEEM_POINTS -> redeemPoints = reader.readInteger(0, Limits.MAX_QUANTITY);
             case REVERSE_POINTS -> reversePoints = reader.readInteger(0, Limits.MAX_QUANTITY);
+            case RESTORE_POINTS -> restorePoints = reader.readInteger(0, Limits.MAX_QUANTITY);
+            case GOODS_IN_HAND -> hasGoodsInHand = reader.readBoolean();
             case GIFT_CARD -> readObject(reader, GIFT_CARD);
             case CODE -> code = reader.readText(1, MAX_CODE_LENGTH);
             case AMOUNT -> amount = reader.readInteger(1, Limits.MAX_QUANTITY);
             case ORIGINAL -> {
-                boolean isReturn = (schema.requiredFields() & Field.LINES.bit) != 0;
-                original = new RequestFields(catalog);
-                original.readObject(reader, isReturn ? ORIGINAL_OF_RETURN : ORIGINAL_OF_VOID);
+                original = new RequestFields(type, catalog);
+                original.readObject(reader, type == OperationType.RETURN ? ORIGINAL_OF_RETURN : ORIGINAL_OF_VOID);
             }
             case STORE -> store = (int) reader.readInteger(1, Limits.MAX_STORE_COUNT);
             case RESTOCK -> restock = reader.readBoolean();
-            case REASON -> isFound = reader.readChoice("delivery", "found").equals("found");
+            case REASON -> readReason(reader);
             case SUPPLIER -> supplier = reader.readText(1, Limits.MAX_TEXT_LENGTH);
             default -> throw new IllegalStateException("no store request has the field " + field);
         }
+    }
+
+    private void readReason(StrictJsonReader reader) {
+        String reason = type == OperationType.DELIVERY
+                ? reader.readChoice("delivery", "found", "transfer")
+                : reader.readChoice("write_off", "transfer");
+        isFound = reason.equals("found");
+        isTransfer = reason.equals("transfer");
     }
 
     private void readLine(StrictJsonReader reader) {
@@ -127,12 +153,17 @@ final class RequestFields {
         unitPrice = Line.NO_PRICE;
         readObject(reader, LINE);
         String canonicalSku = Skus.canonicalize(sku);
+        if (type == OperationType.COUNT && !countedSkus.add(canonicalSku)) {
+            throw InvalidRequestException.ofField(
+                    "lines[" + (lineCount - 1) + "].sku", "repeats the item " + sku + "; send its total in one line");
+        }
         linesFingerprint.addText(canonicalSku).addLong(quantity).addLong(unitPrice);
         long itemKey = catalog.applyAsLong(canonicalSku);
         if (itemKey >= 0) {
             lines.add(new Line(itemKey, quantity, unitPrice));
         } else {
             unknownSkus.add(sku);
+            unknownLines.add(new PendingLine(sku, quantity, unitPrice));
         }
     }
 

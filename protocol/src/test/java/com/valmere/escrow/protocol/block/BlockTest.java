@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
@@ -13,7 +14,8 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,13 +42,19 @@ class BlockTest {
                 .isFalse();
     }
 
-    @Test
-    void decodesTheGoldenFileOfVersion1() throws IOException {
-        try (InputStream input = BlockTest.class.getResourceAsStream("version-1.block")) {
-            Block block = Block.parse(ByteString.readFrom(input));
-
-            assertThat(decodeBlocks(List.of(block))).isEqualTo(new RandomOperations(1).createOperations(100));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void decodesTheGoldenFileAndEncodesItsOperationsInTheSameVersion(int version) throws IOException {
+        List<RecordedOperation> operations = new RandomOperations(1, version).createOperations(100);
+        ByteString encoded = encodeBlock(0, operations).getBytes();
+        Path file = Path.of("src/test/resources/com/valmere/escrow/protocol/block/version-" + version + ".block");
+        if (Boolean.getBoolean("escrow.updateGolden") && version == FormatVersion.CURRENT) {
+            Files.write(file, encoded.toByteArray());
         }
+
+        assertThat(decodeBlocks(List.of(Block.parse(ByteString.copyFrom(Files.readAllBytes(file))))))
+                .isEqualTo(operations);
+        assertThat(encoded.byteAt(0)).isEqualTo((byte) version);
     }
 
     @Test
@@ -157,7 +165,7 @@ class BlockTest {
             }
             try {
                 List<RecordedOperation> decoded =
-                        decodeBlocks(List.of(Block.assemble(header, ByteString.copyFrom(body))));
+                        decodeBlocks(List.of(Block.assemble(FormatVersion.CURRENT, header, ByteString.copyFrom(body))));
                 assertThat(decoded).allMatch(recorded -> recorded.position() <= original.getLastPosition());
             } catch (MalformedBlockException e) {
                 rejectedCount++;

@@ -1,12 +1,16 @@
 package com.valmere.escrow.protocol.block;
 
+import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -16,9 +20,15 @@ final class RandomOperations {
     private static final List<String> TEXTS = List.of("", "7", "till-2030-01-01", "Käse \uD83E\uDDC0", "é".repeat(256));
 
     private final Random random;
+    private final int version;
     private long position;
 
     RandomOperations(long seed) {
+        this(seed, FormatVersion.CURRENT);
+    }
+
+    RandomOperations(long seed, int version) {
+        this.version = version;
         random = new Random(seed);
     }
 
@@ -34,13 +44,14 @@ final class RandomOperations {
                     createNumber(Long.MAX_VALUE),
                     Flags.MODES.get(random.nextInt(3)),
                     request,
-                    operation instanceof Operation.VoidSale ? chooseOrNull(createSale()) : null));
+                    operation instanceof Operation.VoidSale ? chooseOrNull(createSale()) : null,
+                    operation instanceof Operation.Sale sale && sale.hasGoodsInHand() ? createLines() : List.of()));
         }
         return operations;
     }
 
     private Operation createOperation() {
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(version == FormatVersion.V1 ? 8 : 12)) {
             case 0 -> createSale();
             case 1 -> new Operation.VoidSale(createIdentity());
             case 2 ->
@@ -50,17 +61,42 @@ final class RandomOperations {
                         createQuantity(),
                         random.nextBoolean(),
                         chooseOrNull(new Operation.OriginalSale(1 + random.nextInt(65_535), createIdentity())));
-            case 3 -> new Operation.Delivery(createLines(), random.nextBoolean());
+            case 3 ->
+                new Operation.Delivery(
+                        createLines(), random.nextBoolean() ? DeliveryReason.FOUND : DeliveryReason.DELIVERY);
             case 4 -> new Operation.WriteOff(createLines());
             case 5 -> new Operation.AccountSignup(random.nextLong());
             case 6 -> new Operation.GiftCardIssue(createGiftCard());
-            default -> new Operation.SupplierCharge(createText(), createQuantity());
+            case 7 -> new Operation.SupplierCharge(createText(), createQuantity());
+            case 8 -> new Operation.Count(createLines());
+            case 9 -> new Operation.WriteOff(createLines(), true);
+            case 10 ->
+                new Operation.Delivery(
+                        createLines(),
+                        DeliveryReason.TRANSFER,
+                        Collections.nCopies(
+                                random.nextInt(3), new PendingLine("Käse", createQuantity(), createQuantity() - 1)),
+                        chooseOrNull(createIdentity()));
+            default ->
+                new Operation.Return(
+                        createLines(),
+                        createAccountKey(),
+                        createQuantity(),
+                        random.nextBoolean(),
+                        new Operation.OriginalSale(1, createIdentity()),
+                        createQuantity(),
+                        chooseOrNull(createGiftCard()));
         };
     }
 
     private Operation.Sale createSale() {
         return new Operation.Sale(
-                createLines(), createAccountKey(), createQuantity(), createQuantity(), chooseOrNull(createGiftCard()));
+                createLines(),
+                createAccountKey(),
+                createQuantity(),
+                createQuantity(),
+                chooseOrNull(createGiftCard()),
+                version > FormatVersion.V1 && random.nextBoolean());
     }
 
     private List<Line> createLines() {

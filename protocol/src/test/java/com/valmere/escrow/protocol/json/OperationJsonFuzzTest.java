@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
@@ -107,7 +108,13 @@ class OperationJsonFuzzTest {
         boolean flag = random.nextBoolean();
         Operation operation = switch (TYPES.get(random.nextInt(TYPES.size()))) {
             case SALE ->
-                new Operation.Sale(lines, accountKey, random.nextInt(3), amount, flag ? createGiftCard(amount) : null);
+                new Operation.Sale(
+                        lines,
+                        accountKey,
+                        random.nextInt(3),
+                        amount,
+                        flag ? createGiftCard(amount) : null,
+                        random.nextBoolean());
             case VOID -> new Operation.VoidSale(createIdentity(random));
             case RETURN ->
                 new Operation.Return(
@@ -115,9 +122,13 @@ class OperationJsonFuzzTest {
                         accountKey,
                         amount,
                         random.nextBoolean(),
-                        flag ? new Operation.OriginalSale(5, createIdentity(random)) : null);
-            case DELIVERY -> new Operation.Delivery(lines, flag);
-            case WRITE_OFF -> new Operation.WriteOff(lines);
+                        flag ? new Operation.OriginalSale(5, createIdentity(random)) : null,
+                        flag ? random.nextInt(3) : 0,
+                        flag && random.nextBoolean() ? createGiftCard(amount) : null);
+            case DELIVERY -> new Operation.Delivery(lines, DeliveryReason.of(flag, random.nextBoolean()));
+            case WRITE_OFF -> new Operation.WriteOff(lines, flag);
+            case COUNT ->
+                new Operation.Count(List.of(new Line(1, amount, Line.NO_PRICE), new Line(2, 0, Line.NO_PRICE)));
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(accountKey);
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(createGiftCard(amount));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(createText(random), amount);

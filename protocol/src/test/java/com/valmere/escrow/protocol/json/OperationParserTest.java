@@ -127,6 +127,14 @@ class OperationParserTest {
             RETURN          | original.store       | {'original':{'till':1,'sequence':1}}
             RETURN          | restock              | {'restock':1}
             DELIVERY        | reason               | {'reason':'stolen'}
+            DELIVERY        | till                 | {'till':'escrow:pending-delivery','sequence':1,'lines':[]}
+            WRITE_OFF       | reason               | {'reason':'found'}
+            WRITE_OFF       | goods_in_hand        | {'goods_in_hand':true}
+            RETURN          | account              | {'till':1,'sequence':1,'lines':[],'restore_points':1}
+            RETURN          | original             | {'till':1,'sequence':1,'lines':[],'restore_points':1,'account':'1'}
+            RETURN          | original             | {'till':1,'sequence':1,'lines':[],'gift_card':{'code':'A','amount':1}}
+            COUNT           | lines[0].quantity    | {'lines':[{'sku':'milk','quantity':-1}]}
+            COUNT           | lines[1].sku         | {'lines':[{'sku':'milk','quantity':0},{'sku':'milk','quantity':1}]}
             ACCOUNT_SIGNUP  | account              | {'till':1,'sequence':1}
             GIFT_CARD_ISSUE | code                 | {'code':'CHOSEN'}
             SUPPLIER_CHARGE | amount               | {'amount':0}

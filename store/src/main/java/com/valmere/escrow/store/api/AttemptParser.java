@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.json.ParsedRequest;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
+import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +34,19 @@ public record AttemptParser(GiftCardHasher hasher) {
 
     /**
      * Parses on whichever node and thread received the request, to spare the leader's event loop. An item's key is the
-     * same on every node, but only the leader's loop may conclude that an item is unknown, or generate a code.
+     * same on every node, but only the leader's loop may conclude that an item is unknown, or generate a code. A request
+     * that needs version 2 is not forwarded as an attempt while the leader may be a node that would misread it.
      *
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed
      */
     @Nullable
-    Attempt parseEarly(@Nullable Catalog catalog, OperationType type, byte[] body) {
-        if (catalog == null || type == OperationType.GIFT_CARD_ISSUE) {
+    Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body) {
+        if (state == null || type == OperationType.GIFT_CARD_ISSUE) {
             return null;
         }
-        Attempt attempt = parseAttempt(catalog, type, body, null);
-        return attempt.getUnknownSkusCount() == 0 ? attempt : null;
+        Attempt attempt = parseAttempt(state.getCatalog(), type, body, null);
+        boolean isSupported = state.isUpgraded() || !RequestCodec.needsVersion2(attempt.getRequest());
+        return attempt.getUnknownSkusCount() == 0 && isSupported ? attempt : null;
     }
 }

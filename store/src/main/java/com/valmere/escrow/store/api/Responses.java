@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.json.OperationWriter;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.log.EventLog;
@@ -17,14 +18,15 @@ import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.Shortage;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Renders responses. The body of an outcome depends on its log record alone, so a replay has the same bytes. */
 record Responses(int store, Catalog catalog) {
-    private record ShortLine(String sku, long requested, long available) {}
 
     private record RuleView(String operation, String appliesTo, String rule, String reason) {}
 
@@ -96,6 +98,11 @@ record Responses(int store, Catalog catalog) {
             } else if (type == OperationType.GIFT_CARD_ISSUE) {
                 json.writeStringProperty("code", outcome.getGiftCardCode());
                 json.writeNumberProperty("amount", request.getGiftCard().getAmount());
+            } else if (type == OperationType.DELIVERY) {
+                OperationWriter.writePendingLines(json, RequestCodec.decodePendingLines(request));
+            } else if (request.getHasGoodsInHand()) {
+                new OperationWriter(catalog::getSku)
+                        .writeLines(json, "found_lines", RequestCodec.decodeFoundLines(outcome));
             }
         });
         return new HttpResponse(type.getSuccessStatus(), HttpResponse.JSON, bodyEncoder, Map.of());
@@ -104,7 +111,7 @@ record Responses(int store, Catalog catalog) {
     private HttpResponse describeRefusal(Outcome outcome) {
         Refusal refusal = outcome.getRefusal();
         EncodedRequest request = outcome.getRequest();
-        String code = refusal.getCode().name().substring("CODE_".length()).toLowerCase(Locale.ROOT);
+        String code = getApiName(refusal.getCode(), "CODE_");
         Problem problem = new Problem(409, code, getDetail(refusal.getCode()))
                 .addMember("store", store)
                 .addMember("till", request.getTill())
@@ -128,16 +135,37 @@ record Responses(int store, Catalog catalog) {
     private void addShortages(Problem problem, List<Shortage> shortages) {
         Shortage first = shortages.getFirst();
         if (!Keys.isItem(first.getKey())) {
-            problem.addMember("requested", first.getRequested()).addMember("available", first.getAvailable());
+            describeShortage(first).forEach(problem::addMember);
             return;
         }
+        addCause(first, problem::addMember);
         problem.addMember(
                 "short_lines",
                 shortages.stream()
                         .filter(shortage -> Keys.isItem(shortage.getKey()))
-                        .map(shortage -> new ShortLine(
-                                catalog.getSku(shortage.getKey()), shortage.getRequested(), shortage.getAvailable()))
+                        .map(this::describeShortage)
                         .toList());
+    }
+
+    private Map<String, Object> describeShortage(Shortage shortage) {
+        Map<String, Object> members = new LinkedHashMap<>();
+        if (Keys.isItem(shortage.getKey())) {
+            members.put("sku", catalog.getSku(shortage.getKey()));
+        }
+        members.put("requested", shortage.getRequested());
+        members.put("available", shortage.getAvailable());
+        addCause(shortage, members::put);
+        return members;
+    }
+
+    private static void addCause(Shortage shortage, BiConsumer<String, Object> members) {
+        if (shortage.getCause() != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
+            members.accept("cause", getApiName(shortage.getCause(), "SHORTAGE_CAUSE_"));
+        }
+    }
+
+    private static String getApiName(Enum<?> constant, String prefix) {
+        return constant.name().substring(prefix.length()).toLowerCase(Locale.ROOT);
     }
 
     private static String getDetail(Refusal.Code code) {

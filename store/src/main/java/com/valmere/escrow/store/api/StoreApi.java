@@ -31,7 +31,7 @@ public final class StoreApi {
                     : names.stream().map(request::getPathParameter).toList();
             OperationType type = endpoint.writeType();
             Attempt attempt =
-                    type == null ? null : parser.parseEarly(stateMachine.findCatalog(), type, request.getBody());
+                    type == null ? null : parser.parseEarly(stateMachine.findState(), type, request.getBody());
             Endpoint.Call call = new Endpoint.Call(endpoint, parameters, request.getBody(), attempt, context.id());
             return _ -> dispatcher.dispatchCall(call);
         }
@@ -117,6 +117,18 @@ public final class StoreApi {
                 "/v1/status",
                 List.of(),
                 (leader, call) -> leader.getReads().getStatus(call.origin())));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/pending-deliveries",
+                List.of(),
+                (leader, _) -> leader.getReads().listPendingDeliveries()));
+        endpoints.add(new Endpoint(
+                "DELETE",
+                "/v1/pending-deliveries/{sku}",
+                List.of("sku"),
+                (leader, call) -> leader.getWrites()
+                        .discardPendingLines(call.parameters().getFirst())
+                        .thenCompose(_ -> leader.getReads().listPendingDeliveries())));
         return endpoints;
     }
 

@@ -14,8 +14,11 @@ import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.Slices;
+import com.valmere.escrow.store.state.StockRecords;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.PendingDeliveryLine;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class TillReads {
     private record TillView(String till, @Nullable Long lastSequence) {}
 
-    private record ItemView(String sku, long slice, String mode) {}
+    private record ItemView(
+            String sku,
+            long slice,
+            long sliceIfCut,
+            @Nullable Long stock,
+            String mode) {}
+
+    private record PendingLineView(String till, long sequence, String sku, long quantity) {}
 
     private record StatusView(int store, String node, boolean isLeader, String mode, long position, boolean isSealed) {}
 
@@ -89,11 +99,24 @@ final class TillReads {
             if (key == Catalog.UNKNOWN_ITEM) {
                 throw new Problem(404, "unknown_item", "the store has no item with sku " + sku);
             }
+            Mode mode = link.getMode();
+            Slices slices = state.getSlices();
+            StockRecords records = state.getStockRecords();
             return new ItemView(
                     state.getCatalog().getSku(key),
-                    state.getSlices().getSlice(key),
-                    link.getMode().getApiName());
+                    link.mayBePartitioned(state.getShard(key)) ? slices.getSlice(key) : slices.getExclusive(key),
+                    slices.getSlice(key),
+                    records.isCarried(key) ? records.getStock(key) : null,
+                    mode.getApiName());
         });
+    }
+
+    CompletableFuture<HttpResponse> listPendingDeliveries() {
+        return readView(() -> Map.of(
+                "pending_lines",
+                state.getPendingDeliveries().getLines().stream()
+                        .map(TillReads::describePendingLine)
+                        .toList()));
     }
 
     CompletableFuture<HttpResponse> getStatus(NodeId origin) {
@@ -115,6 +138,14 @@ final class TillReads {
 
     CompletableFuture<HttpResponse> lookUpGiftCard(byte[] body) {
         return readBalance(parser.parseGiftCardLookup(body));
+    }
+
+    private static PendingLineView describePendingLine(PendingDeliveryLine pending) {
+        return new PendingLineView(
+                pending.getDelivery().getTill(),
+                pending.getDelivery().getSequence(),
+                pending.getLine().getSku(),
+                pending.getLine().getQuantity());
     }
 
     private CompletableFuture<HttpResponse> readView(Supplier<Object> view) {

@@ -11,12 +11,14 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -83,6 +85,11 @@ final class TillWrites {
         return CompletableFuture.completedFuture(PREFETCH_RESPONSE);
     }
 
+    CompletableFuture<Result> discardPendingLines(String sku) {
+        requireUpgrade();
+        return submitter.committer().submitCommand(StoreCommand.newBuilder().setDiscardPendingSku(sku));
+    }
+
     private CompletableFuture<HttpResponse> parseAndSubmit(OperationType type, byte[] body, long deadlineMs) {
         String code = type == OperationType.GIFT_CARD_ISSUE ? GiftCardCodes.generateCode(context.random()) : null;
         Attempt attempt = parser.parseAttempt(state.getCatalog(), type, body, code);
@@ -95,14 +102,33 @@ final class TillWrites {
         return submitWrite(attempt, deadlineMs);
     }
 
-    private CompletableFuture<HttpResponse> submitWrite(Attempt attempt, long deadlineMs) {
+    private CompletableFuture<HttpResponse> submitWrite(Attempt parsed, long deadlineMs) {
         if (!state.hasConnected() || state.isRestarting()) {
             throw new UnavailableException("this store has not yet connected to a hub for the first time");
         }
         if (state.isSuperseded()) {
             return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.SUPERSEDED));
         }
+        Attempt attempt = state.isUpgraded() ? parsed : convertToVersion1(parsed);
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
+    }
+
+    private Attempt convertToVersion1(Attempt attempt) {
+        if (RequestCodec.needsVersion2(attempt.getRequest())) {
+            requireUpgrade();
+        }
+        return attempt.toBuilder()
+                .setRequest(attempt.getRequest().toBuilder().clearPendingLines())
+                .build();
+    }
+
+    private void requireUpgrade() {
+        if (!state.isUpgraded()) {
+            throw new Problem(
+                    422,
+                    "upgrade_incomplete",
+                    "this request needs format version 2; upgrade every hub node and all three nodes of this store");
+        }
     }
 
     /** A refusal is final, so it waits for the items that were created during a cut. */
@@ -150,7 +176,7 @@ final class TillWrites {
     /** Other stores may be waiting for credited stock, and a supplier for its charge. */
     private void reportUrgentEffects(LogRecord record) {
         switch (RequestCodec.getType(record.getOutcome().getRequest())) {
-            case VOID, RETURN, DELIVERY ->
+            case VOID, RETURN, DELIVERY, COUNT ->
                 state.getEffects().forEachEffect(record, (_, key, _) -> link.requestReport(state.getShard(key)));
             case SUPPLIER_CHARGE ->
                 link.requestReport(Keys.getHomeShard(context.id().group(), context.shardCount()));

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.api;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.store.link.Borrows;
 import com.valmere.escrow.store.link.Committer;
@@ -67,6 +68,7 @@ final class WaitingSales {
         private final Attempt.Builder attempt;
         private final CompletableFuture<Result> result = new CompletableFuture<>();
         private final Long2LongMap denials = new Long2LongLinkedOpenHashMap(1);
+        private final Map<Long, ShortageCause> denialCauses = new LinkedHashMap<>();
         private final EventLoop.Timer deadline;
         private Long2LongMap debits = Long2LongMaps.EMPTY_MAP;
         private boolean isRetrying;
@@ -86,8 +88,9 @@ final class WaitingSales {
         }
 
         @Override
-        public void recordDenial(long key, long obtainable) {
+        public void recordDenial(long key, long obtainable, ShortageCause cause) {
             denials.put(key, obtainable);
+            denialCauses.put(key, cause);
         }
 
         @Override
@@ -98,6 +101,7 @@ final class WaitingSales {
             isRetrying = true;
             attempt.setDenials(
                     KeyQuantities.newBuilder().addAllKeys(denials.keySet()).addAllQuantities(denials.values()));
+            attempt.clearDenialCauses().addAllDenialCauses(denialCauses.values());
             submitter.submitAttempt(attempt.build()).whenComplete(this::handleResult);
         }
 
@@ -109,7 +113,7 @@ final class WaitingSales {
             if (attemptResult instanceof Result.NeedsBorrow(Long2LongMap newDebits)) {
                 replaceDebits(newDebits);
                 // The deadline or a denial may have come while the attempt was being committed.
-                if (attempt.getIsFinal() || newDebits.keySet().longStream().anyMatch(denials::containsKey)) {
+                if (attempt.getIsFinal() || newDebits.keySet().longStream().anyMatch(this::isDenied)) {
                     retryAttempt();
                 }
                 return;
@@ -122,6 +126,10 @@ final class WaitingSales {
             } else {
                 result.completeExceptionally(failure);
             }
+        }
+
+        private boolean isDenied(long key) {
+            return denials.containsKey(key) && debits.get(key) > denials.get(key);
         }
 
         private void replaceDebits(Long2LongMap newDebits) {

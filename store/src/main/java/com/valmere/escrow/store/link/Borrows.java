@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.state.StoreState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -24,7 +25,7 @@ public final class Borrows {
         /** Returns whether an attempt is being committed, after which the sale may need nothing more. */
         boolean isRetrying();
 
-        void recordDenial(long key, long obtainable);
+        void recordDenial(long key, long obtainable, ShortageCause cause);
 
         void retryAttempt();
     }
@@ -61,7 +62,8 @@ public final class Borrows {
     /** Adds a need, or renews one without changing its turn. */
     public void addNeed(long key, Waiter waiter, long quantity) {
         Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
-        demand.needs.putIfAbsent(waiter, new Need(quantity, false));
+        demand.needs.merge(
+                waiter, new Need(quantity, false), (earlier, need) -> earlier.quantity() == quantity ? earlier : need);
         requestBorrow(key, demand);
     }
 
@@ -74,7 +76,7 @@ public final class Borrows {
 
     /** Borrows up to {@code quantity} ahead of a sale. Of an account, it settles for whatever can be obtained. */
     public void prefetchKey(long key, long quantity) {
-        if (state.getSlices().getSlice(key) >= quantity
+        if (state.getSlices().getExclusive(key) >= quantity
                 || !state.getSessionOfKey(key).canBorrow(key)
                 || getDemands(key).size() >= MAX_PREFETCHED_KEY_COUNT) {
             return;
@@ -98,7 +100,7 @@ public final class Borrows {
                 return false;
             }
             long quantity = getBorrowQuantity(demand, nowMs);
-            if (quantity <= state.getSlices().getSlice(entry.getLongKey())) {
+            if (quantity <= state.getSlices().getExclusive(entry.getLongKey())) {
                 return demand.needs.isEmpty();
             }
             demand.isInFlight = true;
@@ -133,10 +135,15 @@ public final class Borrows {
         Set<Waiter> affected = new LinkedHashSet<>();
         for (Directive directive : directives) {
             directive.getGrant().getKeysList().forEach(key -> handleGrant(key, affected));
-            directive.getSoldOut().getKeysList().forEach(key -> handleDenial(key, 0, affected));
+            directive.getPromotion().getKeysList().forEach(key -> handleGrant(key, affected));
+            // A shard of version 1 gives no cause.
+            ShortageCause cause = directive.getCause() == ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED
+                    ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
+                    : directive.getCause();
+            directive.getSoldOut().getKeysList().forEach(key -> handleDenial(key, 0, cause, affected));
             KeyQuantities denial = directive.getDenial();
             for (int i = 0; i < denial.getKeysCount(); i++) {
-                handleDenial(denial.getKeys(i), denial.getQuantities(i), affected);
+                handleDenial(denial.getKeys(i), denial.getQuantities(i), cause, affected);
             }
         }
         affected.forEach(Waiter::retryAttempt);
@@ -147,7 +154,7 @@ public final class Borrows {
         if (demand == null) {
             return;
         }
-        long slice = state.getSlices().getSlice(key);
+        long slice = state.getSlices().getExclusive(key);
         demand.isInFlight = false;
         demand.obtainable = Limits.MAX_BALANCE;
         if (slice >= demand.prefetchQuantity) {
@@ -160,7 +167,7 @@ public final class Borrows {
         });
     }
 
-    private void handleDenial(long key, long obtainable, Set<Waiter> affected) {
+    private void handleDenial(long key, long obtainable, ShortageCause cause, Set<Waiter> affected) {
         Demand demand = getDemands(key).get(key);
         if (demand == null) {
             return;
@@ -171,7 +178,7 @@ public final class Borrows {
         boolean isSoldOut = !state.getSessionOfKey(key).canBorrow(key);
         demand.needs.forEach((waiter, need) -> {
             if (isSoldOut || (need.isRequested() && need.quantity() > obtainable)) {
-                waiter.recordDenial(key, obtainable);
+                waiter.recordDenial(key, obtainable, cause);
                 affected.add(waiter);
             }
         });

@@ -1,18 +1,18 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
-import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Stamps the time into commands and submits them, for one term of leadership.
+ * Stamps the time and the format version into commands and submits them, for one term of leadership.
  *
  * <p>The retention clock continues from its replicated value at the pace of the monotonic clock. A jump of the wall
  * clock does not move it, and time without a leader does not count, so an outcome can only expire late.
@@ -21,11 +21,14 @@ public final class Committer {
     private final EventLoop loop;
     private final Replica<Result> replica;
     private final long retentionOffsetMs;
+    private final VersionSelector versions;
+    private boolean isUpgrading;
     private boolean isStopped;
 
     public Committer(EventLoop loop, Replica<Result> replica, StoreState state) {
         this.loop = loop;
         this.replica = replica;
+        this.versions = new VersionSelector(replica, state);
         this.retentionOffsetMs = state.getRetentionTimeMs() - loop.getMonotonicTimeMs();
     }
 
@@ -33,11 +36,21 @@ public final class Committer {
         if (isStopped) {
             return CompletableFuture.failedFuture(createStoppedException());
         }
-        return replica.submit(command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
+        return replica.submit(command.setFormatVersion(versions.selectVersion())
                 .setWallTimeMs(loop.getWallTimeMs())
                 .setRetentionTimeMs(retentionOffsetMs + loop.getMonotonicTimeMs())
                 .build()
                 .toByteString());
+    }
+
+    /** Upgrades even an idle store once {@code reply} allows it. Returns false if the reply's shard is too old to use. */
+    boolean negotiateVersion(Reply reply) {
+        boolean isAdmitted = versions.admitReply(reply);
+        if (!isUpgrading && versions.isUpgradeDue()) {
+            isUpgrading = true;
+            submitCommand(StoreCommand.newBuilder().setUpgrade(true)).whenComplete((_, _) -> isUpgrading = false);
+        }
+        return isAdmitted;
     }
 
     /** Runs {@code read} once the state reflects everything committed before the call, if this term still lasts. */

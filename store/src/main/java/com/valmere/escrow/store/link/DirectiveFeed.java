@@ -71,7 +71,7 @@ final class DirectiveFeed {
         });
     }
 
-    /** Ends the batch before a recall that follows a grant, so that the waiting sales are retried in between. */
+    /** Ends the batch where exclusive parts fall after a rise, so that the waiting sales are retried in between. */
     private DirectiveBatch takeBatch() {
         DirectiveBatch.Builder batch =
                 DirectiveBatch.newBuilder().setShard(shard).setEpoch(epoch);
@@ -79,11 +79,12 @@ final class DirectiveFeed {
         boolean hasGrant = false;
         while (!queue.isEmpty()
                 && sizeBytes < MAX_BATCH_SIZE_BYTES
-                && !(hasGrant && queue.getFirst().hasRecall())) {
+                && !(hasGrant
+                        && (queue.getFirst().hasRecall() || queue.getFirst().hasDemotion()))) {
             Directive directive = queue.removeFirst();
             batch.addDirectives(directive);
             sizeBytes += directive.getSerializedSize();
-            hasGrant |= directive.hasGrant();
+            hasGrant |= directive.hasGrant() || directive.hasPromotion();
         }
         queueSizeBytes -= sizeBytes;
         return batch.build();

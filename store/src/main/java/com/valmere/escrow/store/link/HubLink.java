@@ -160,7 +160,10 @@ public final class HubLink {
 
     public void handleMessage(NodeId gateway, HubMessage message) {
         for (Reply reply : message.getRepliesList()) {
-            if (reply.getStore() == context.id().group() && reply.getShard() >= 1 && reply.getShard() <= links.size()) {
+            if (reply.getStore() == context.id().group()
+                    && reply.getShard() >= 1
+                    && reply.getShard() <= links.size()
+                    && committer.negotiateVersion(reply)) {
                 handleReply(gateway, links.get(reply.getShard() - 1), reply);
             }
         }

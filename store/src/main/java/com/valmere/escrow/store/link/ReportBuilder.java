@@ -106,6 +106,11 @@ final class ReportBuilder {
             case RELEASED -> sums.addReleased(key, quantity);
             case OVERDRAFT -> sums.addOverdraft(key, quantity);
             case UNSOLD -> sums.addUnsold(key, quantity);
+            case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
+            case STOCK_CHANGE -> sums.addStockChange(key, quantity);
+            case FOUND -> sums.addFound(key, quantity);
+            case DELIVERED -> sums.markDelivered(key);
+            case COUNTED -> sums.addCount(key, quantity);
         }
         isFull |= sums.getKeyCount() >= maxKeyCount;
     }

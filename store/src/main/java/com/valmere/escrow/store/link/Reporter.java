@@ -311,6 +311,9 @@ final class Reporter {
         if (state.getDivergence().getLastPosition() > 0) {
             report.setDivergence(state.getDivergence());
         }
+        if (state.isUpgraded()) {
+            report.setFormatVersion(state.getFormatVersion());
+        }
         return report.setStore(context.id().group())
                 .setShard(stream.shard)
                 .setEpoch(state.getSession(stream.shard).getEpoch())

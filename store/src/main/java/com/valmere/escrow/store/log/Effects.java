@@ -1,27 +1,35 @@
 package com.valmere.escrow.store.log;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.StandbyChanges;
 
 /**
- * Defines what each log record does to each key. The store's slices and its reports both derive from this class, so
- * they cannot disagree. Immutable.
+ * Defines what each log record does to each key. The store's slices, its stock records and its reports all derive from
+ * this class, so they cannot disagree. Immutable.
  */
 public final class Effects {
-    /** One of the sums of {@link com.valmere.escrow.protocol.KeySum}. */
+    /** One of the fields of {@link com.valmere.escrow.protocol.KeySum}. */
     public enum Sum {
         SPENT,
         CREDITED,
         RETAINED,
         RELEASED,
         OVERDRAFT,
-        UNSOLD
+        UNSOLD,
+        STANDBY_CHANGE,
+        STOCK_CHANGE,
+        FOUND,
+        DELIVERED,
+        /** Replaces the stock record with the quantity, which may be 0. */
+        COUNTED
     }
 
-    /** Receives effects. Every quantity is positive. */
+    /** Receives effects, in an order in which no part of a slice is ever negative. */
     public interface Sink {
         void addEffect(Sum sum, long key, long quantity);
     }
@@ -33,11 +41,12 @@ public final class Effects {
     }
 
     public void forEachEffect(LogRecord record, Sink sink) {
+        StandbyChanges changes = record.getStandbyChanges();
+        for (int i = 0; i < changes.getKeysCount(); i++) {
+            addEffect(sink, Sum.STANDBY_CHANGE, changes.getKeys(i), changes.getQuantities(i));
+        }
         if (record.hasRelease()) {
-            KeyQuantities release = record.getRelease();
-            for (int i = 0; i < release.getKeysCount(); i++) {
-                addEffect(sink, Sum.RELEASED, release.getKeys(i), release.getQuantities(i));
-            }
+            addRelease(sink, record.getRelease());
         } else if (record.hasOutcome() && !record.getOutcome().hasRefusal()) {
             addOperation(sink, record.getOutcome());
         }
@@ -48,16 +57,20 @@ public final class Effects {
         switch (RequestCodec.getType(request)) {
             case SALE -> addSale(sink, outcome);
             case VOID -> addVoid(sink, outcome);
-            case RETURN -> {
-                if (request.getRestock()) {
-                    creditLines(sink, outcome, request);
+            case RETURN -> addReturn(sink, outcome);
+            case DELIVERY -> {
+                creditLines(sink, outcome, request);
+                if (hasStockRecords(outcome)) {
+                    addLines(sink, Sum.DELIVERED, request);
                 }
-                addEffect(sink, Sum.OVERDRAFT, request.getAccountKey(), request.getReversePoints());
             }
-            case DELIVERY -> creditLines(sink, outcome, request);
             case WRITE_OFF -> {
-                addLines(sink, Sum.SPENT, request);
+                debitLines(sink, outcome);
                 addLines(sink, Sum.UNSOLD, request);
+            }
+            case COUNT -> {
+                addRelease(sink, outcome.getRelease());
+                addLines(sink, Sum.COUNTED, request);
             }
             // These reach the ledger as an intent or a released charge.
             case ACCOUNT_SIGNUP, GIFT_CARD_ISSUE, SUPPLIER_CHARGE -> {}
@@ -66,7 +79,14 @@ public final class Effects {
 
     private static void addSale(Sink sink, Outcome outcome) {
         EncodedRequest sale = outcome.getRequest();
-        addLines(sink, Sum.SPENT, sale);
+        KeyQuantities found = outcome.getFound();
+        // Found units come from neither the slice nor the stock record, so they offset the debit of the lines.
+        for (int i = 0; i < found.getKeysCount(); i++) {
+            sink.addEffect(Sum.FOUND, found.getKeys(i), found.getQuantities(i));
+            sink.addEffect(Sum.SPENT, found.getKeys(i), -found.getQuantities(i));
+            sink.addEffect(Sum.STOCK_CHANGE, found.getKeys(i), found.getQuantities(i));
+        }
+        debitLines(sink, outcome);
         addEffect(sink, Sum.SPENT, sale.getAccountKey(), sale.getRedeemPoints() - outcome.getOverdraft());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), outcome.getOverdraft());
         addEffect(sink, Sum.CREDITED, sale.getAccountKey(), sale.getEarnPoints());
@@ -78,18 +98,67 @@ public final class Effects {
         EncodedRequest sale = outcome.getVoidedSale();
         creditLines(sink, outcome, sale);
         addLines(sink, Sum.UNSOLD, sale);
-        addCredit(sink, outcome, sale.getAccountKey(), sale.getRedeemPoints() - outcome.getOverdraft());
-        // Points from the roaming allowance never were in the slice, so they do not return to it.
-        addEffect(sink, Sum.CREDITED, sale.getAccountKey(), outcome.getOverdraft());
+        addRefund(sink, outcome, sale, sale.getRedeemPoints());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), sale.getEarnPoints());
-        addCredit(sink, outcome, sale.getGiftCard().getKey(), sale.getGiftCard().getAmount());
+    }
+
+    private void addReturn(Sink sink, Outcome outcome) {
+        EncodedRequest request = outcome.getRequest();
+        if (request.getRestock()) {
+            creditLines(sink, outcome, request);
+        }
+        addEffect(sink, Sum.OVERDRAFT, request.getAccountKey(), request.getReversePoints());
+        if (outcome.hasReturnedTotals()) {
+            addRefund(sink, outcome, request, request.getRestorePoints());
+        } else {
+            // Only the hubs can check this refund against its original, so it is not spendable before they have it.
+            addEffect(sink, Sum.CREDITED, request.getAccountKey(), request.getRestorePoints());
+            addEffect(
+                    sink,
+                    Sum.CREDITED,
+                    request.getGiftCard().getKey(),
+                    request.getGiftCard().getAmount());
+        }
+    }
+
+    private void addRefund(Sink sink, Outcome outcome, EncodedRequest request, long points) {
+        addCredit(sink, outcome, request.getAccountKey(), points - outcome.getOverdraft());
+        // Points from the roaming allowance never were in the slice, so they do not return to it.
+        addEffect(sink, Sum.CREDITED, request.getAccountKey(), outcome.getOverdraft());
+        addCredit(
+                sink,
+                outcome,
+                request.getGiftCard().getKey(),
+                request.getGiftCard().getAmount());
+    }
+
+    private static void debitLines(Sink sink, Outcome outcome) {
+        Column keys = new Column(outcome.getRequest().getItemKeys());
+        Column quantities = new Column(outcome.getRequest().getQuantities());
+        while (keys.hasValue()) {
+            long key = keys.readValue();
+            long quantity = quantities.readValue();
+            sink.addEffect(Sum.SPENT, key, quantity);
+            if (hasStockRecords(outcome)) {
+                sink.addEffect(Sum.STOCK_CHANGE, key, -quantity);
+            }
+        }
     }
 
     private void creditLines(Sink sink, Outcome outcome, EncodedRequest request) {
         Column keys = new Column(request.getItemKeys());
         Column quantities = new Column(request.getQuantities());
         while (keys.hasValue()) {
-            addCredit(sink, outcome, keys.readValue(), quantities.readValue());
+            long key = keys.readValue();
+            long quantity = quantities.readValue();
+            if (hasStockRecords(outcome)) {
+                sink.addEffect(Sum.CREDITED, key, quantity);
+                sink.addEffect(Sum.RETAINED, key, quantity);
+                sink.addEffect(Sum.STANDBY_CHANGE, key, quantity);
+                sink.addEffect(Sum.STOCK_CHANGE, key, quantity);
+            } else {
+                addCredit(sink, outcome, key, quantity);
+            }
         }
     }
 
@@ -100,17 +169,27 @@ public final class Effects {
         }
     }
 
+    private static void addRelease(Sink sink, KeyQuantities release) {
+        for (int i = 0; i < release.getKeysCount(); i++) {
+            addEffect(sink, Sum.RELEASED, release.getKeys(i), release.getQuantities(i));
+        }
+    }
+
     private static void addLines(Sink sink, Sum sum, EncodedRequest request) {
         Column keys = new Column(request.getItemKeys());
         Column quantities = new Column(request.getQuantities());
         while (keys.hasValue()) {
-            addEffect(sink, sum, keys.readValue(), quantities.readValue());
+            sink.addEffect(sum, keys.readValue(), quantities.readValue());
         }
     }
 
     private static void addEffect(Sink sink, Sum sum, long key, long quantity) {
-        if (quantity > 0) {
+        if (quantity != 0) {
             sink.addEffect(sum, key, quantity);
         }
+    }
+
+    private static boolean hasStockRecords(Outcome outcome) {
+        return outcome.getFormatVersion() > FormatVersion.V1;
     }
 }

@@ -2,14 +2,20 @@ package com.valmere.escrow.store.log;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps between a {@link TillRequest} and its form in commands and log records. */
 public final class RequestCodec {
@@ -52,6 +58,7 @@ public final class RequestCodec {
             case TYPE_RETURN -> OperationType.RETURN;
             case TYPE_DELIVERY -> OperationType.DELIVERY;
             case TYPE_WRITE_OFF -> OperationType.WRITE_OFF;
+            case TYPE_COUNT -> OperationType.COUNT;
             case TYPE_ACCOUNT_SIGNUP -> OperationType.ACCOUNT_SIGNUP;
             case TYPE_GIFT_CARD_ISSUE -> OperationType.GIFT_CARD_ISSUE;
             case TYPE_SUPPLIER_CHARGE -> OperationType.SUPPLIER_CHARGE;
@@ -64,8 +71,9 @@ public final class RequestCodec {
             case SALE -> decodeSale(encoded);
             case VOID -> new Operation.VoidSale(getOriginalIdentity(encoded));
             case RETURN -> decodeReturn(encoded);
-            case DELIVERY -> new Operation.Delivery(decodeLines(encoded), encoded.getIsFound());
-            case WRITE_OFF -> new Operation.WriteOff(decodeLines(encoded));
+            case DELIVERY -> decodeDelivery(encoded);
+            case WRITE_OFF -> new Operation.WriteOff(decodeLines(encoded), encoded.getIsTransfer());
+            case COUNT -> new Operation.Count(decodeLines(encoded));
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(encoded.getAccountKey());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(decodeGiftCard(encoded.getGiftCard()));
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge(encoded.getSupplier(), encoded.getAmount());
@@ -78,7 +86,33 @@ public final class RequestCodec {
                 encoded.getAccountKey(),
                 encoded.getEarnPoints(),
                 encoded.getRedeemPoints(),
-                encoded.hasGiftCard() ? decodeGiftCard(encoded.getGiftCard()) : null);
+                findGiftCard(encoded),
+                encoded.getHasGoodsInHand());
+    }
+
+    public static List<Line> decodeFoundLines(Outcome outcome) {
+        if (!outcome.hasFound()) {
+            return List.of();
+        }
+        KeyQuantities found = outcome.getFound();
+        return IntStream.range(0, found.getKeysCount())
+                .mapToObj(i -> new Line(found.getKeys(i), found.getQuantities(i), Line.NO_PRICE))
+                .toList();
+    }
+
+    public static List<PendingLine> decodePendingLines(EncodedRequest encoded) {
+        return encoded.getPendingLinesList().stream()
+                .map(line -> new PendingLine(line.getSku(), line.getQuantity(), line.getUnitPrice()))
+                .toList();
+    }
+
+    /** Returns whether the till sent a type or a field that a node of format version 1 would misread. */
+    public static boolean needsVersion2(EncodedRequest encoded) {
+        return encoded.getType() == EncodedRequest.Type.TYPE_COUNT
+                || encoded.getHasGoodsInHand()
+                || encoded.getIsTransfer()
+                || encoded.getRestorePoints() > 0
+                || (encoded.getType() == EncodedRequest.Type.TYPE_RETURN && encoded.hasGiftCard());
     }
 
     private static EncodedRequest.Builder encodeOperation(EncodedRequest.Builder encoded, Operation operation) {
@@ -87,12 +121,12 @@ public final class RequestCodec {
             case Operation.VoidSale voidSale ->
                 encoded.setType(EncodedRequest.Type.TYPE_VOID).setOriginal(encodeOriginal(0, voidSale.original()));
             case Operation.Return saleReturn -> encodeReturn(encoded, saleReturn);
-            case Operation.Delivery delivery ->
-                encodeLines(encoded, delivery.lines())
-                        .setType(EncodedRequest.Type.TYPE_DELIVERY)
-                        .setIsFound(delivery.isFound());
+            case Operation.Delivery delivery -> encodeDelivery(encoded, delivery);
             case Operation.WriteOff writeOff ->
-                encodeLines(encoded, writeOff.lines()).setType(EncodedRequest.Type.TYPE_WRITE_OFF);
+                encodeLines(encoded, writeOff.lines())
+                        .setType(EncodedRequest.Type.TYPE_WRITE_OFF)
+                        .setIsTransfer(writeOff.isTransfer());
+            case Operation.Count count -> encodeLines(encoded, count.lines()).setType(EncodedRequest.Type.TYPE_COUNT);
             case Operation.AccountSignup signup ->
                 encoded.setType(EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP).setAccountKey(signup.accountKey());
             case Operation.GiftCardIssue issue ->
@@ -112,7 +146,8 @@ public final class RequestCodec {
                 .setType(EncodedRequest.Type.TYPE_SALE)
                 .setAccountKey(sale.accountKey())
                 .setEarnPoints(sale.earnPoints())
-                .setRedeemPoints(sale.redeemPoints());
+                .setRedeemPoints(sale.redeemPoints())
+                .setHasGoodsInHand(sale.hasGoodsInHand());
     }
 
     private static EncodedRequest.Builder encodeReturn(EncodedRequest.Builder encoded, Operation.Return saleReturn) {
@@ -120,10 +155,14 @@ public final class RequestCodec {
         if (original != null) {
             encoded.setOriginal(encodeOriginal(original.store(), original.identity()));
         }
+        if (saleReturn.giftCard() != null) {
+            encoded.setGiftCard(encodeGiftCard(saleReturn.giftCard()));
+        }
         return encodeLines(encoded, saleReturn.lines())
                 .setType(EncodedRequest.Type.TYPE_RETURN)
                 .setAccountKey(saleReturn.accountKey())
                 .setReversePoints(saleReturn.reversePoints())
+                .setRestorePoints(saleReturn.restorePoints())
                 .setRestock(saleReturn.restock());
     }
 
@@ -136,7 +175,33 @@ public final class RequestCodec {
                 encoded.getAccountKey(),
                 encoded.getReversePoints(),
                 encoded.getRestock(),
-                original);
+                original,
+                encoded.getRestorePoints(),
+                findGiftCard(encoded));
+    }
+
+    private static EncodedRequest.Builder encodeDelivery(EncodedRequest.Builder encoded, Operation.Delivery delivery) {
+        for (PendingLine line : delivery.pendingLines()) {
+            encoded.addPendingLines(EncodedRequest.PendingLine.newBuilder()
+                    .setSku(line.sku())
+                    .setQuantity(line.quantity())
+                    .setUnitPrice(line.unitPrice()));
+        }
+        if (delivery.original() != null) {
+            encoded.setOriginal(encodeOriginal(0, delivery.original()));
+        }
+        return encodeLines(encoded, delivery.lines())
+                .setType(EncodedRequest.Type.TYPE_DELIVERY)
+                .setIsFound(delivery.reason() == DeliveryReason.FOUND)
+                .setIsTransfer(delivery.reason() == DeliveryReason.TRANSFER);
+    }
+
+    private static Operation.Delivery decodeDelivery(EncodedRequest encoded) {
+        return new Operation.Delivery(
+                decodeLines(encoded),
+                DeliveryReason.of(encoded.getIsFound(), encoded.getIsTransfer()),
+                decodePendingLines(encoded),
+                encoded.hasOriginal() ? getOriginalIdentity(encoded) : null);
     }
 
     private static EncodedRequest.Builder encodeLines(EncodedRequest.Builder encoded, List<Line> lines) {
@@ -170,6 +235,10 @@ public final class RequestCodec {
                 .setKey(giftCard.key())
                 .setCodeSuffix(giftCard.codeSuffix())
                 .setAmount(giftCard.amount());
+    }
+
+    private static Operation.@Nullable GiftCardAmount findGiftCard(EncodedRequest encoded) {
+        return encoded.hasGiftCard() ? decodeGiftCard(encoded.getGiftCard()) : null;
     }
 
     private static Operation.GiftCardAmount decodeGiftCard(EncodedRequest.GiftCard giftCard) {

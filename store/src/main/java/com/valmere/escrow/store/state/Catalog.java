@@ -18,8 +18,8 @@ import java.util.Arrays;
  * <p>An entry of an all-digit sku holds its length and its value. An entry of any other sku is negative, and holds the
  * length and the offset of its UTF-8 bytes in one shared array.
  *
- * <p>Confined to the event loop, except for {@link #findKey}. On another thread it may miss an item that is being added,
- * but it never returns a wrong key, because it compares the whole sku with an entry, and entries never change.
+ * <p>Confined to the event loop, except for {@link #getSku} and {@link #findKey}. On another thread the latter may miss an
+ * item that is being added, but it never returns a wrong key, because it compares the whole sku with an entry, and entries never change.
  */
 public final class Catalog {
     public static final long UNKNOWN_ITEM = -1;

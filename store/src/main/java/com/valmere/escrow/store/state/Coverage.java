@@ -1,24 +1,33 @@
 package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.Shortage;
+import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the debits of a bounded operation with what the store may spend. Changes nothing. */
 final class Coverage {
-    private static final long NOT_DENIED = -1;
+    private static final int NOT_DENIED = -1;
+
+    /** A debit that exceeds what the store may spend of its key. */
+    private record ShortDebit(long key, long requested, long spendable) {}
 
     private final StoreState state;
     private final Attempt attempt;
-    private final List<Shortage> shortages = new ArrayList<>();
+    private final List<ShortDebit> shortDebits = new ArrayList<>();
+    private StandbyChanges.@Nullable Builder standbyChanges;
 
     Coverage(StoreState state, Attempt attempt) {
         this.state = state;
@@ -29,7 +38,23 @@ final class Coverage {
     }
 
     boolean isCovered() {
-        return shortages.isEmpty();
+        return shortDebits.isEmpty();
+    }
+
+    /** Returns whether every unit that is short may be booked as found. */
+    boolean isCoveredByFoundStock() {
+        return shortDebits.stream().allMatch(debit -> canFindRemainder(debit, debit.spendable()));
+    }
+
+    KeyQuantities.Builder getFoundQuantities() {
+        KeyQuantities.Builder found = KeyQuantities.newBuilder();
+        shortDebits.forEach(debit -> found.addKeys(debit.key()).addQuantities(debit.requested() - debit.spendable()));
+        return found;
+    }
+
+    /** Returns what the operation spends of standby parts if it is accepted, or null if that is nothing. */
+    StandbyChanges.@Nullable Builder findStandbyChanges() {
+        return standbyChanges;
     }
 
     /** Returns the redeemed points that exceed the slice. For a covered operation, the allowance backs them. */
@@ -39,13 +64,22 @@ final class Coverage {
         return points == 0 ? 0 : Math.max(0, points - state.getSlices().getSlice(request.getAccountKey()));
     }
 
-    /** Returns the short debits for which a borrow has yet to say what the store could obtain. */
+    /**
+     * Returns the exclusive part to borrow of each short key. After a denial, a sale with goods in hand still borrows what
+     * is obtainable, so that it books as found only what the chain lacks.
+     */
     Long2LongMap getBorrowableDebits() {
         Long2LongMap debits = new Long2LongLinkedOpenHashMap();
-        for (Shortage shortage : shortages) {
-            long key = shortage.getKey();
-            if (state.getSessionOfKey(key).canBorrow(key) && findDenial(key) == NOT_DENIED) {
-                debits.put(key, shortage.getRequested());
+        for (ShortDebit debit : shortDebits) {
+            long key = debit.key();
+            if (!state.getSessionOfKey(key).canBorrow(key)) {
+                continue;
+            }
+            long obtainable = findObtainable(key);
+            if (obtainable == NOT_DENIED) {
+                debits.put(key, debit.requested());
+            } else if (obtainable > debit.spendable() && canFindRemainder(debit, obtainable)) {
+                debits.put(key, Math.min(obtainable, debit.requested()));
             }
         }
         return debits;
@@ -53,6 +87,10 @@ final class Coverage {
 
     /** Items come first among the shortages, then points, then the gift card. The first one names the refusal. */
     Refusal.Builder createRefusal() {
+        List<Shortage> shortages = shortDebits.stream()
+                .filter(debit -> !canFindRemainder(debit, debit.spendable()))
+                .map(this::createShortage)
+                .toList();
         long key = shortages.getFirst().getKey();
         Refusal.Code balanceCode =
                 Keys.isAccount(key) ? Refusal.Code.CODE_INSUFFICIENT_POINTS : Refusal.Code.CODE_INSUFFICIENT_FUNDS;
@@ -61,26 +99,65 @@ final class Coverage {
     }
 
     private void checkDebit(long key, long quantity) {
-        long spendable = state.getSlices().getSlice(key);
-        if (spendable < quantity
-                && Keys.isAccount(key)
-                && !state.getSessionOfKey(key).isLive()) {
-            spendable = state.getPartitionedPoints(key, attempt.getAllowance(), attempt.getDirectoryIndex());
+        long exclusive = state.getSlices().getExclusive(key);
+        if (exclusive >= quantity) {
+            return;
+        }
+        long spendable = state.getSessionOfKey(key).isLive() ? exclusive : getPartitionedQuantity(key);
+        if (Keys.isItem(key) && spendable > exclusive) {
+            standbyChanges = Objects.requireNonNullElseGet(standbyChanges, StandbyChanges::newBuilder)
+                    .addKeys(key)
+                    .addQuantities(exclusive - Math.min(spendable, quantity));
         }
         if (spendable < quantity) {
-            shortages.add(Shortage.newBuilder()
-                    .setKey(key)
-                    .setRequested(quantity)
-                    .setAvailable(Math.max(spendable, findDenial(key)))
-                    .build());
+            shortDebits.add(new ShortDebit(key, quantity, spendable));
         }
     }
 
-    private long findDenial(long key) {
+    private long getPartitionedQuantity(long key) {
+        return Keys.isAccount(key)
+                ? state.getPartitionedPoints(key, attempt.getAllowance(), attempt.getDirectoryIndex())
+                : state.getSlices().getSlice(key);
+    }
+
+    private boolean canFindRemainder(ShortDebit debit, long coveredQuantity) {
+        return attempt.getRequest().getHasGoodsInHand()
+                && Keys.isItem(debit.key())
+                && debit.requested() - coveredQuantity
+                        <= state.getStockRecords().getRemainingFoundLimit(debit.key());
+    }
+
+    private Shortage createShortage(ShortDebit debit) {
+        return Shortage.newBuilder()
+                .setKey(debit.key())
+                .setRequested(debit.requested())
+                .setAvailable(Math.max(debit.spendable(), findObtainable(debit.key())))
+                .setCause(state.isUpgraded() ? getCause(debit.key()) : ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED)
+                .build();
+    }
+
+    private ShortageCause getCause(long key) {
+        if (state.getMode() == Mode.PARTITIONED) {
+            return ShortageCause.SHORTAGE_CAUSE_PARTITIONED;
+        }
+        int index = findDenialIndex(key);
+        if (index != NOT_DENIED) {
+            return attempt.getDenialCauses(index);
+        }
+        SoldOutMarkers markers = state.getSessionOfKey(key).soldOutMarkers;
+        return markers.hasMarker(key) ? markers.getCause(key) : ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT;
+    }
+
+    private long findObtainable(long key) {
+        int index = findDenialIndex(key);
+        return index == NOT_DENIED ? NOT_DENIED : attempt.getDenials().getQuantities(index);
+    }
+
+    private int findDenialIndex(long key) {
         KeyQuantities denials = attempt.getDenials();
         for (int i = 0; i < denials.getKeysCount(); i++) {
             if (denials.getKeys(i) == key) {
-                return denials.getQuantities(i);
+                return i;
             }
         }
         return NOT_DENIED;

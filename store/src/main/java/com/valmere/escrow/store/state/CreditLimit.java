@@ -29,10 +29,14 @@ final class CreditLimit {
         long credit = request.getEarnPoints()
                 + request.getRedeemPoints()
                 + request.getReversePoints()
+                + request.getRestorePoints()
                 + request.getGiftCard().getAmount();
         Column quantities = new Column(request.getQuantities());
         while (quantities.hasValue()) {
             credit = Math.addExact(credit, quantities.readValue());
+        }
+        for (int i = 0; i < request.getPendingLinesCount(); i++) {
+            credit = Math.addExact(credit, request.getPendingLines(i).getQuantity());
         }
         if (credit < OVERSIZED_CREDIT) {
             return true;

@@ -1,18 +1,25 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.FoundLimits;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.store.wire.DirectiveBatch;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.Refusal;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 
 /** Applies one batch of a shard's directives: each once, in order, and only in its own epoch. */
 final class Directives {
@@ -49,12 +56,17 @@ final class Directives {
     private void applyDirective(int shard, Session session, Directive directive) {
         switch (directive.getKindCase()) {
             case GRANT -> applyGrant(session, directive.getGrant());
+            case STANDBY_GRANT -> applyStandbyGrant(directive.getStandbyGrant());
+            case PROMOTION -> applyPromotion(session, directive.getPromotion());
+            case DEMOTION -> applyDemotion(directive.getDemotion());
+            case RECORD_CORRECTIONS -> state.getStockRecords().applyCorrections(directive.getRecordCorrections());
+            case FOUND_LIMITS -> applyFoundLimits(shard, directive.getFoundLimits());
             case RECALL -> applyRecall(directive.getRecall());
             // A denial concerns only the leader's waiting sales.
             case DENIAL -> {}
-            case SOLD_OUT -> session.soldOutKeys.addAll(directive.getSoldOut().getKeysList());
+            case SOLD_OUT -> applySoldOut(session, directive);
             case LIFT_SOLD_OUT ->
-                directive.getLiftSoldOut().getKeysList().forEach(key -> session.soldOutKeys.remove((long) key));
+                directive.getLiftSoldOut().getKeysList().forEach(session.soldOutMarkers::removeMarker);
             case CATALOG_PAGE -> applyCatalogPage(shard, directive.getCatalogPage());
             case BLOCKED_ITEMS -> {
                 session.blockedKeys.clear();
@@ -62,32 +74,91 @@ final class Directives {
             }
             case DECISION -> applyDecision(directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
-            case STANDBY_GRANT, PROMOTION, DEMOTION, RECORD_CORRECTIONS, FOUND_LIMITS, KIND_NOT_SET ->
+            case KIND_NOT_SET ->
                 throw new IllegalStateException("directive " + directive.getNumber() + " has no known kind");
         }
     }
 
     private void applyGrant(Session session, KeyQuantities grant) {
         for (int i = 0; i < grant.getKeysCount(); i++) {
-            state.getSlices().addQuantity(grant.getKeys(i), grant.getQuantities(i));
-            session.soldOutKeys.remove(grant.getKeys(i));
+            state.getSlices().addExclusive(grant.getKeys(i), grant.getQuantities(i));
+            session.soldOutMarkers.removeMarker(grant.getKeys(i));
+        }
+    }
+
+    private void applyStandbyGrant(KeyQuantities grant) {
+        for (int i = 0; i < grant.getKeysCount(); i++) {
+            state.getSlices().addStandby(grant.getKeys(i), grant.getQuantities(i));
+        }
+    }
+
+    /** The shard has moved the whole quantity, so what the standby part lacks is logged as moving back. */
+    private void applyPromotion(Session session, KeyQuantities promotion) {
+        Long2LongMap quantities = mergeQuantities(promotion, Math::addExact);
+        applyGrant(session, promotion);
+        logStandbyIncreases(
+                quantities, (key, quantity) -> quantity - state.getSlices().getStandby(key));
+        Long2LongMaps.fastForEach(
+                quantities, entry -> state.getSlices().addStandby(entry.getLongKey(), -entry.getLongValue()));
+    }
+
+    private void applyDemotion(KeyQuantities demotion) {
+        logStandbyIncreases(
+                mergeQuantities(demotion, Math::min),
+                (key, target) -> state.getSlices().getExclusive(key) - target);
+    }
+
+    /** @param increaseFunction maps an entry of {@code quantities} to its increase, which is ignored unless positive */
+    private void logStandbyIncreases(Long2LongMap quantities, LongBinaryOperator increaseFunction) {
+        LogRecord.Builder record = LogRecord.newBuilder();
+        for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(quantities)) {
+            long increase = increaseFunction.applyAsLong(entry.getLongKey(), entry.getLongValue());
+            if (increase > 0) {
+                record.getStandbyChangesBuilder().addKeys(entry.getLongKey()).addQuantities(increase);
+            }
+        }
+        if (record.hasStandbyChanges()) {
+            state.appendRecord(record);
         }
     }
 
     private void applyRecall(KeyQuantities recall) {
-        KeyQuantities.Builder release = KeyQuantities.newBuilder();
-        Long2LongLinkedOpenHashMap targets = new Long2LongLinkedOpenHashMap();
-        for (int i = 0; i < recall.getKeysCount(); i++) {
-            targets.mergeLong(recall.getKeys(i), recall.getQuantities(i), Math::min);
-        }
-        targets.long2LongEntrySet().fastForEach(target -> {
-            long excess = state.getSlices().getSlice(target.getLongKey()) - target.getLongValue();
+        LogRecord.Builder record = LogRecord.newBuilder();
+        for (Long2LongMap.Entry target : Long2LongMaps.fastIterable(mergeQuantities(recall, Math::min))) {
+            long key = target.getLongKey();
+            long excess = state.getSlices().getSlice(key) - target.getLongValue();
             if (excess > 0) {
-                release.addKeys(target.getLongKey()).addQuantities(excess);
+                record.getReleaseBuilder().addKeys(key).addQuantities(excess);
             }
-        });
-        if (release.getKeysCount() > 0) {
-            state.appendRecord(LogRecord.newBuilder().setRelease(release));
+            long releasedStandby = Math.min(excess, state.getSlices().getStandby(key));
+            if (releasedStandby > 0) {
+                record.getStandbyChangesBuilder().addKeys(key).addQuantities(-releasedStandby);
+            }
+        }
+        if (record.hasRelease()) {
+            state.appendRecord(record);
+        }
+    }
+
+    /** Combines the quantities of a key that a directive repeats. */
+    private static Long2LongMap mergeQuantities(KeyQuantities quantities, LongBinaryOperator combiner) {
+        Long2LongMap merged = new Long2LongLinkedOpenHashMap(quantities.getKeysCount());
+        for (int i = 0; i < quantities.getKeysCount(); i++) {
+            merged.mergeLong(quantities.getKeys(i), quantities.getQuantities(i), combiner);
+        }
+        return merged;
+    }
+
+    private void applySoldOut(Session session, Directive directive) {
+        boolean isHeldElsewhere =
+                state.isUpgraded() && directive.getCause() == ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
+        directive.getSoldOut().getKeysList().forEach(key -> session.soldOutMarkers.addMarker(key, isHeldElsewhere));
+    }
+
+    private void applyFoundLimits(int shard, FoundLimits limits) {
+        for (int i = 0; i < limits.getLimitsCount(); i++) {
+            long key = Keys.ofItem(limits.getFirstIndex() + i, shard, state.getShardCount());
+            state.getStockRecords().setFoundLimit(key, limits.getLimits(i));
         }
     }
 
@@ -95,7 +166,12 @@ final class Directives {
         for (int i = 0; i < page.getSkusCount(); i++) {
             long key = state.getCatalog().addItem(shard, page.getSkus(i));
             if (page.getSlicesCount() > 0) {
-                state.getSlices().addQuantity(key, page.getSlices(i));
+                state.getSlices().addExclusive(key, page.getSlices(i));
+            }
+        }
+        if (!state.isRetired()) {
+            for (EncodedRequest delivery : state.getPendingDeliveries().takeKnownLines(state.getCatalog())) {
+                state.appendRecord(LogRecord.newBuilder().setOutcome(state.createOutcome(delivery)));
             }
         }
     }
@@ -120,10 +196,7 @@ final class Directives {
 
     private void applyRetirement(int shard, Session session) {
         KeyQuantities.Builder recall = KeyQuantities.newBuilder();
-        state.getSlices()
-                .streamKeys()
-                .filter(key -> state.getShard(key) == shard)
-                .forEach(key -> recall.addKeys(key).addQuantities(0));
+        state.streamKeys(shard).forEach(key -> recall.addKeys(key).addQuantities(0));
         applyRecall(recall.build());
         // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
         state.releaseCharges();

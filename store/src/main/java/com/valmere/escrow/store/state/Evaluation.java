@@ -4,7 +4,6 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.wire.Intent;
@@ -17,6 +16,9 @@ import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.Refusal;
+import com.valmere.escrow.store.wire.StandbyChanges;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one attempt of a till's request: deduplication, then the rule table, then the operation itself. */
@@ -28,19 +30,16 @@ final class Evaluation {
     private final Identity identity;
     private final Mode mode;
     private final Outcome.Builder outcome;
+    private final LogRecord.Builder outcomeRecord = LogRecord.newBuilder();
 
-    Evaluation(StoreState state, int store, Attempt attempt, long wallTimeMs) {
+    Evaluation(StoreState state, int store, Attempt attempt) {
         this.state = state;
         this.store = store;
         this.attempt = attempt;
         this.request = attempt.getRequest();
         this.identity = RequestCodec.getIdentity(request);
         this.mode = state.getMode();
-        this.outcome = Outcome.newBuilder()
-                .setRequest(request)
-                .setFingerprint(attempt.getFingerprint())
-                .setRecordedAtMs(wallTimeMs)
-                .setMode(ModeCodec.encodeMode(mode));
+        this.outcome = state.createOutcome(request).setFingerprint(attempt.getFingerprint());
     }
 
     Result applyAttempt() {
@@ -100,10 +99,18 @@ final class Evaluation {
         if (state.getLog().findLastReversal(identity) != null) {
             return Refusals.of(Refusal.Code.CODE_VOIDED);
         }
-        if (attempt.getUnknownSkusCount() > 0) {
+        if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {
             return Refusals.of(Refusal.Code.CODE_UNKNOWN_ITEM).addAllSkus(attempt.getUnknownSkusList());
         }
         return operation instanceof Operation.Sale sale ? checkBlockedItems(sale) : null;
+    }
+
+    /** A store that is not connected cannot tell a wrong sku from that of an item which was created during the cut. */
+    private boolean canDeferUnknownSkus() {
+        return request.getPendingLinesCount() > 0
+                && !request.getIsFound()
+                && mode != Mode.CONNECTED
+                && state.getPendingDeliveries().hasCapacityFor(request);
     }
 
     private Refusal.@Nullable Builder checkBlockedItems(Operation.Sale sale) {
@@ -127,31 +134,34 @@ final class Evaluation {
 
     private Result acceptIfCovered(Operation operation) {
         Coverage coverage = new Coverage(state, attempt);
-        if (coverage.isCovered()) {
-            outcome.setOverdraft(coverage.getOverdraft());
-            return acceptOperation(operation);
+        if (!coverage.isCovered()) {
+            Long2LongMap borrowableDebits = coverage.getBorrowableDebits();
+            if (!attempt.getIsFinal() && !borrowableDebits.isEmpty()) {
+                return new Result.NeedsBorrow(borrowableDebits);
+            }
+            if (!coverage.isCoveredByFoundStock()) {
+                return refuseOperation(coverage.createRefusal());
+            }
+            outcome.setFound(coverage.getFoundQuantities());
         }
-        if (!attempt.getIsFinal() && !coverage.getBorrowableDebits().isEmpty()) {
-            return new Result.NeedsBorrow(coverage.getBorrowableDebits());
+        StandbyChanges.Builder standbyChanges = coverage.findStandbyChanges();
+        if (standbyChanges != null) {
+            outcomeRecord.setStandbyChanges(standbyChanges);
         }
-        return refuseOperation(coverage.createRefusal());
+        outcome.setOverdraft(coverage.getOverdraft());
+        return acceptOperation(operation);
     }
 
     private Result acceptOperation(Operation operation) {
         return switch (operation) {
             case Operation.Sale sale -> recordSale(sale);
-            case Operation.VoidSale voidSale ->
-                recordCredit(new Reversals(state, voidSale.original()).prepareVoid(outcome));
-            case Operation.Return saleReturn -> {
-                Operation.OriginalSale original = saleReturn.original();
-                boolean isLocal = original != null && original.store() == store;
-                yield recordCredit(
-                        isLocal
-                                ? new Reversals(state, RequestCodec.getOriginalIdentity(request))
-                                        .prepareReturn(saleReturn, outcome)
-                                : null);
-            }
-            case Operation.Delivery _ -> recordCredit(null);
+            case Operation.VoidSale _ -> recordReversal(reversals -> reversals.prepareVoid(outcome));
+            case Operation.Return saleReturn ->
+                request.getOriginal().getStore() == store
+                        ? recordReversal(reversals -> reversals.prepareReturn(saleReturn, outcome))
+                        : recordCredit();
+            case Operation.Delivery _ -> recordDelivery();
+            case Operation.Count count -> recordCount(count);
             case Operation.WriteOff _ -> recordOutcome();
             case Operation.AccountSignup _, Operation.GiftCardIssue _ -> recordIntent();
             case Operation.SupplierCharge _ -> recordCharge();
@@ -173,24 +183,51 @@ final class Evaluation {
         return result;
     }
 
-    /** Records an operation that may add stock, unless {@code refusalCode} is given. */
-    private Result recordCredit(Refusal.@Nullable Code refusalCode) {
-        if (refusalCode != null) {
-            return refuseOperation(Refusals.of(refusalCode));
+    /** @param preparer completes the outcome, or returns a refusal code */
+    private Result recordReversal(Function<Reversals, Refusal.@Nullable Code> preparer) {
+        Reversals reversals = new Reversals(state, RequestCodec.getOriginalIdentity(request));
+        Refusal.Code refusalCode = preparer.apply(reversals);
+        Result result = refusalCode == null ? recordCredit() : refuseOperation(Refusals.of(refusalCode));
+        if (!outcome.hasRefusal()) {
+            reversals.restoreAllowance();
         }
+        return result;
+    }
+
+    private Result recordDelivery() {
+        Result result = recordCredit();
+        if (!outcome.hasRefusal()) {
+            state.getPendingDeliveries().addLines(request);
+        }
+        return result;
+    }
+
+    private Result recordCount(Operation.Count count) {
+        Counts.addReleases(state, count, outcome, outcomeRecord);
+        count.lines().forEach(line -> removeSoldOutMarker(line.itemKey()));
+        return recordOutcome();
+    }
+
+    /** Records an operation that may add stock. */
+    private Result recordCredit() {
         if (!state.getCreditLimit().admitRequest(request)) {
             outcome.clearReturnedTotals();
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
         }
         outcome.setPartitionedShards(state.getPartitionedShards());
         Result.Recorded result = recordOutcome();
-        // The next sale of these goods must borrow, not be refused because the shard has yet to lift the marker.
+
         state.getEffects().forEachEffect(result.record(), (sum, key, _) -> {
             if (sum == Effects.Sum.CREDITED && Keys.isItem(key)) {
-                state.getSessionOfKey(key).soldOutKeys.remove(key);
+                removeSoldOutMarker(key);
             }
         });
         return result;
+    }
+
+    /** The next sale of added goods must borrow, not be refused because the shard has yet to lift the marker. */
+    private void removeSoldOutMarker(long itemKey) {
+        state.getSessionOfKey(itemKey).soldOutMarkers.removeMarker(itemKey);
     }
 
     private Result recordIntent() {
@@ -224,11 +261,12 @@ final class Evaluation {
 
     private Result refuseOperation(Refusal.Builder refusal) {
         Refusals.convertToRefusal(outcome, refusal);
+        outcomeRecord.clearStandbyChanges();
         return recordOutcome();
     }
 
     private Result.Recorded recordOutcome() {
-        return new Result.Recorded(state.appendRecord(LogRecord.newBuilder().setOutcome(outcome)), false);
+        return new Result.Recorded(state.appendRecord(outcomeRecord.setOutcome(outcome)), false);
     }
 
     private static long getIntentKey(EncodedRequest request) {

@@ -18,7 +18,11 @@ final class Refusals {
                 .clearItemKeys()
                 .clearQuantities()
                 .clearUnitPrices()
+                .clearPendingLines()
                 .clearGiftCard();
-        return outcome.setRequest(request).setRefusal(refusal).clearGiftCardCode();
+        return outcome.setRequest(request)
+                .setRefusal(refusal)
+                .clearGiftCardCode()
+                .clearFound();
     }
 }

@@ -9,7 +9,7 @@ public sealed interface Result {
     /** The identity has a final outcome, a success or a refusal. */
     record Recorded(LogRecord record, boolean isReplayed) implements Result {}
 
-    /** Nothing was recorded. {@code debits} holds the whole debit of each key that is short and can be borrowed. */
+    /** Nothing was recorded. {@code debits} holds the exclusive part to borrow of each key that is short. */
     record NeedsBorrow(Long2LongMap debits) implements Result {}
 
     /** An intent is logged, and {@code shard} has not decided it. */

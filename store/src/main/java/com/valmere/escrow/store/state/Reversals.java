@@ -22,6 +22,7 @@ final class Reversals {
     private final Identity identity;
     private final @Nullable LogRecord original;
     private final @Nullable LogRecord lastReversal;
+    private long restoredPoints;
 
     Reversals(StoreState state, Identity originalIdentity) {
         this.state = state;
@@ -44,7 +45,7 @@ final class Reversals {
         if (!original.getOutcome().hasRefusal()) {
             EncodedRequest sale = original.getOutcome().getRequest();
             outcome.setVoidedSale(sale).setOverdraft(original.getOutcome().getOverdraft());
-            restoreAllowance(sale, original.getPosition());
+            restoredPoints = sale.getRedeemPoints();
         }
         return null;
     }
@@ -65,12 +66,26 @@ final class Reversals {
                 : lastReversal.getOutcome().getReturnedTotals();
         ReturnedTotals totals = addReturn(earlier, saleReturn);
         EncodedRequest sale = original.getOutcome().getRequest();
-        boolean isOtherAccount = saleReturn.reversePoints() > 0 && saleReturn.accountKey() != sale.getAccountKey();
-        if (isOtherAccount || exceedsSale(totals, sale)) {
+        if (namesOtherBalance(saleReturn, sale) || exceedsSale(totals, sale)) {
             return Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
-        outcome.setReturnedTotals(totals);
+        restoredPoints = saleReturn.restorePoints();
+        // The points that came from the slice are restored first, and then those from the roaming allowance.
+        long slicePoints = sale.getRedeemPoints() - original.getOutcome().getOverdraft();
+        outcome.setReturnedTotals(totals)
+                .setOverdraft(Math.clamp(totals.getRestoredPoints() - slicePoints, 0, restoredPoints));
         return null;
+    }
+
+    /** Stops counting an unmerged redemption against the roaming allowance. Call it once the reversal is accepted. */
+    void restoreAllowance() {
+        if (original == null || restoredPoints == 0) {
+            return;
+        }
+        long accountKey = original.getOutcome().getRequest().getAccountKey();
+        if (original.getPosition() > state.getSessionOfKey(accountKey).getMergedPosition()) {
+            state.getSpending(state.getShard(accountKey)).removeSpending(accountKey, restoredPoints);
+        }
     }
 
     private boolean isVoided() {
@@ -83,11 +98,11 @@ final class Reversals {
                 : original.getOutcome().getRequest().getType() != EncodedRequest.Type.TYPE_SALE;
     }
 
-    private void restoreAllowance(EncodedRequest sale, long salePosition) {
-        int shard = state.getShard(sale.getAccountKey());
-        if (sale.getRedeemPoints() > 0 && salePosition > state.getSession(shard).getMergedPosition()) {
-            state.getSpending(shard).removeSpending(sale.getAccountKey(), sale.getRedeemPoints());
-        }
+    private static boolean namesOtherBalance(Operation.Return saleReturn, EncodedRequest sale) {
+        boolean movesPoints = saleReturn.reversePoints() > 0 || saleReturn.restorePoints() > 0;
+        Operation.GiftCardAmount giftCard = saleReturn.giftCard();
+        return (movesPoints && saleReturn.accountKey() != sale.getAccountKey())
+                || (giftCard != null && giftCard.key() != sale.getGiftCard().getKey());
     }
 
     private static ReturnedTotals addReturn(ReturnedTotals earlier, Operation.Return saleReturn) {
@@ -98,11 +113,15 @@ final class Reversals {
         for (Line line : saleReturn.lines()) {
             quantities.addTo(line.itemKey(), line.quantity());
         }
+        long giftCardAmount =
+                saleReturn.giftCard() == null ? 0 : saleReturn.giftCard().amount();
         return ReturnedTotals.newBuilder()
                 .setItems(KeyQuantities.newBuilder()
                         .addAllKeys(quantities.keySet())
                         .addAllQuantities(quantities.values()))
                 .setPoints(Math.addExact(earlier.getPoints(), saleReturn.reversePoints()))
+                .setRestoredPoints(Math.addExact(earlier.getRestoredPoints(), saleReturn.restorePoints()))
+                .setGiftCardAmount(Math.addExact(earlier.getGiftCardAmount(), giftCardAmount))
                 .build();
     }
 
@@ -114,6 +133,8 @@ final class Reversals {
                 return true;
             }
         }
-        return totals.getPoints() > sale.getEarnPoints();
+        return totals.getPoints() > sale.getEarnPoints()
+                || totals.getRestoredPoints() > sale.getRedeemPoints()
+                || totals.getGiftCardAmount() > sale.getGiftCard().getAmount();
     }
 }

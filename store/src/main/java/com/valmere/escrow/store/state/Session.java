@@ -21,8 +21,7 @@ import java.util.function.Supplier;
  * </pre>
  */
 public final class Session {
-    /** Items that the store refuses without a borrow when their slice is short. */
-    final LongOpenHashSet soldOutKeys;
+    final SoldOutMarkers soldOutMarkers;
 
     final LongOpenHashSet blockedKeys;
 
@@ -42,7 +41,7 @@ public final class Session {
         this.partitionPosition = snapshot.getPartitionPosition();
         this.appliedDirective = snapshot.getAppliedDirective();
         this.mergedPosition = snapshot.getMergedPosition();
-        this.soldOutKeys = new LongOpenHashSet(snapshot.getSoldOutKeysList());
+        this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
         this.isRetired = snapshot.getIsRetired();
         this.retirementPosition = snapshot.hasRetirementPosition()
@@ -91,7 +90,7 @@ public final class Session {
 
     /** Returns whether a borrow of {@code key} could succeed. */
     public boolean canBorrow(long key) {
-        return isLive() && !soldOutKeys.contains(key);
+        return isLive() && !soldOutMarkers.hasMarker(key);
     }
 
     /** Makes the transition to {@code target} if the session is still in {@code expectedEpoch} and it is legal. */
@@ -108,7 +107,7 @@ public final class Session {
         if (target == Mode.RECOVERY) {
             epoch++;
             epochStartPosition = position;
-            soldOutKeys.clear();
+            soldOutMarkers.clearMarkers();
         } else if (target == Mode.PARTITIONED) {
             partitionPosition = position;
         }
@@ -142,7 +141,7 @@ public final class Session {
     }
 
     Supplier<SessionSnapshot> captureSnapshot() {
-        LongSet soldOut = soldOutKeys.clone();
+        Supplier<SessionSnapshot.Builder> markersEncoder = soldOutMarkers.captureSnapshot();
         LongSet blocked = blockedKeys.clone();
         SessionSnapshot.Builder scalars = SessionSnapshot.newBuilder()
                 .setMode(ModeCodec.encodeMode(mode))
@@ -153,8 +152,9 @@ public final class Session {
                 .setMergedPosition(mergedPosition)
                 .setIsRetired(isRetired);
         retirementPosition.ifPresent(scalars::setRetirementPosition);
-        return () -> scalars.clone()
-                .addAllSoldOutKeys(soldOut)
+        return () -> markersEncoder
+                .get()
+                .mergeFrom(scalars.build())
                 .addAllBlockedKeys(blocked)
                 .build();
     }

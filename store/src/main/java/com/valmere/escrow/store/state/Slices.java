@@ -2,80 +2,75 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.replication.PagedLongs;
-import com.valmere.escrow.store.log.Effects;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.stream.LongStream;
 
-/** What the store may spend of each key. Items are dense; only a few accounts and gift cards have a slice here. */
-public final class Slices implements Effects.Sink {
-    private final PagedLongs itemSlices = new PagedLongs();
+/**
+ * The store's slice of each key: an exclusive part and, for an item, a standby part that only a partitioned session may
+ * spend. Items are dense; only a few accounts and gift cards have a slice here.
+ */
+public final class Slices {
+    private final ItemColumn exclusiveParts = new ItemColumn();
+    private final ItemColumn standbyParts = new ItemColumn();
     private final Long2LongOpenHashMap sparseSlices = new Long2LongOpenHashMap();
 
-    static Slices readFrom(CodedInputStream input) throws IOException {
-        Slices slices = new Slices();
-        slices.itemSlices.append(input.readUInt32());
-        for (int key = 0; key < slices.itemSlices.getSize(); key++) {
-            slices.itemSlices.set(key, input.readUInt64());
-        }
-        for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
-            slices.sparseSlices.put(input.readFixed64(), input.readUInt64());
-        }
-        return slices;
-    }
-
+    /** Returns the sum of both parts. */
     public long getSlice(long key) {
-        if (Keys.isItem(key)) {
-            return key < itemSlices.getSize() ? itemSlices.get((int) key) : 0;
-        }
-        return sparseSlices.get(key);
+        return getExclusive(key) + getStandby(key);
     }
 
-    @Override
-    public void addEffect(Effects.Sum sum, long key, long quantity) {
-        switch (sum) {
-            case SPENT, RELEASED -> addQuantity(key, -quantity);
-            case RETAINED -> addQuantity(key, quantity);
-            case CREDITED, OVERDRAFT, UNSOLD -> {}
-        }
+    public long getExclusive(long key) {
+        return Keys.isItem(key) ? exclusiveParts.getValue(key) : sparseSlices.get(key);
     }
 
-    void addQuantity(long key, long quantity) {
-        long slice = Math.addExact(getSlice(key), quantity);
-        if (slice < 0) {
-            throw new IllegalStateException("the slice of key " + key + " would fall to " + slice);
-        }
+    public long getStandby(long key) {
+        return Keys.isItem(key) ? standbyParts.getValue(key) : 0;
+    }
+
+    void addExclusive(long key, long quantity) {
+        long exclusive = requireNonNegative("exclusive", key, Math.addExact(getExclusive(key), quantity));
         if (Keys.isItem(key)) {
-            if (key >= itemSlices.getSize()) {
-                itemSlices.append(Math.toIntExact(key + 1) - itemSlices.getSize());
-            }
-            itemSlices.set((int) key, slice);
-        } else if (slice == 0) {
+            exclusiveParts.setValue(key, exclusive);
+        } else if (exclusive == 0) {
             sparseSlices.remove(key);
         } else {
-            sparseSlices.put(key, slice);
+            sparseSlices.put(key, exclusive);
         }
     }
 
-    /** Returns the keys with a positive slice, in an order that is equal on every replica. */
-    LongStream streamKeys() {
-        return LongStream.concat(
-                LongStream.range(0, itemSlices.getSize()).filter(key -> itemSlices.get((int) key) > 0),
-                sparseSlices.keySet().longStream().sorted());
+    void addStandby(long itemKey, long quantity) {
+        standbyParts.setValue(
+                itemKey, requireNonNegative("standby", itemKey, Math.addExact(getStandby(itemKey), quantity)));
     }
 
-    /** Shares the items' pages with the result, until {@link #releaseSnapshot}. */
-    SnapshotPart captureSnapshot() {
-        PagedLongs items = itemSlices.freeze();
+    /** Returns the accounts and gift cards that have a slice. */
+    LongStream streamSparseKeys() {
+        return sparseSlices.keySet().longStream();
+    }
+
+    void readFrom(CodedInputStream input, boolean hasStandbyParts) throws IOException {
+        exclusiveParts.readFrom(input);
+        for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
+            sparseSlices.put(input.readFixed64(), input.readUInt64());
+        }
+        if (hasStandbyParts) {
+            standbyParts.readFrom(input);
+        }
+    }
+
+    SnapshotPart captureSnapshot(boolean hasStandbyParts) {
+        return SnapshotPart.concatenateParts(
+                exclusiveParts.captureSnapshot(),
+                captureSparseSlices(),
+                hasStandbyParts ? standbyParts.captureSnapshot() : SnapshotPart.EMPTY);
+    }
+
+    private SnapshotPart captureSparseSlices() {
         Long2LongOpenHashMap sparse = sparseSlices.clone();
         return output -> {
-            output.writeUInt32NoTag(items.getSize());
-            for (int key = 0; key < items.getSize(); key++) {
-                output.writeUInt64NoTag(items.get(key));
-            }
             output.writeUInt32NoTag(sparse.size());
             for (Long2LongMap.Entry slice : Long2LongMaps.fastIterable(sparse)) {
                 output.writeFixed64NoTag(slice.getLongKey());
@@ -84,7 +79,10 @@ public final class Slices implements Effects.Sink {
         };
     }
 
-    void releaseSnapshot() {
-        itemSlices.releaseFrozenCopy();
+    private static long requireNonNegative(String part, long key, long quantity) {
+        if (quantity < 0) {
+            throw new IllegalStateException("the " + part + " part of key " + key + " would fall to " + quantity);
+        }
+        return quantity;
     }
 }

@@ -1,19 +1,21 @@
 package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
+import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import com.valmere.escrow.store.wire.SpendingSnapshot;
@@ -21,27 +23,29 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import com.valmere.escrow.store.wire.StoreSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
 public final class StoreState {
     /** The shards must fit the bit set {@code Outcome.partitioned_shards}. */
     public static final int MAX_SHARD_COUNT = Long.SIZE;
 
-    private static final int SNAPSHOT_FORMAT_VERSION = 1;
-
     private final List<Session> sessions;
     private final List<UnreflectedSpending> spending;
     private final Catalog catalog;
-    private final Slices slices;
+    private final Slices slices = new Slices();
+    private final StockRecords stockRecords = new StockRecords();
+    private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
     private final ChargeQueue charges;
     private final CreditLimit creditLimit;
     private final EventLog log;
     private final Effects effects;
+    private final Effects.Sink effectSink;
+    private volatile int formatVersion;
     private long retentionTimeMs;
     private long archivedPosition;
     private StoreSeed seed;
@@ -52,18 +56,20 @@ public final class StoreState {
     /** Of the command that is being applied. */
     private long wallTimeMs;
 
-    private StoreState(StoreSnapshot snapshot, Catalog catalog, Slices slices, EventLog log) {
+    private StoreState(StoreSnapshot snapshot, Catalog catalog, EventLog log) {
         this.sessions = snapshot.getSessionsList().stream().map(Session::new).toList();
         this.spending = snapshot.getSpendingList().stream()
                 .map(UnreflectedSpending::new)
                 .toList();
         this.catalog = catalog;
-        this.slices = slices;
+        this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
         this.creditLimit = new CreditLimit(snapshot.getOversizedCreditTotal());
         this.log = log;
         this.effects = new Effects(sessions.size());
+        this.effectSink = new EffectApplier(slices, stockRecords, log);
+        this.formatVersion = snapshot.getFormatVersion();
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
         this.seed = snapshot.getSeed();
@@ -73,31 +79,43 @@ public final class StoreState {
     }
 
     static StoreState createEmpty(int shardCount, LogFiles files) throws IOException {
-        return createEmpty(shardCount, new EventLog(files, LogSnapshot.getDefaultInstance()));
+        return createEmpty(
+                StoreSnapshot.newBuilder(), shardCount, new EventLog(files, LogSnapshot.getDefaultInstance()));
     }
 
-    private static StoreState createEmpty(int shardCount, EventLog log) {
-        StoreSnapshot.Builder snapshot = StoreSnapshot.newBuilder();
+    private static StoreState createEmpty(StoreSnapshot.Builder snapshot, int shardCount, EventLog log) {
         for (int shard = 1; shard <= shardCount; shard++) {
             snapshot.addSessions(SessionSnapshot.getDefaultInstance())
                     .addSpending(SpendingSnapshot.getDefaultInstance());
         }
-        return new StoreState(snapshot.build(), new Catalog(shardCount), new Slices(), log);
+        return new StoreState(snapshot.build(), new Catalog(shardCount), log);
     }
 
     static StoreState readFrom(InputStream stream, int shardCount, LogFiles files) throws IOException {
         CodedInputStream input = CodedInputStream.newInstance(stream);
         StoreSnapshot snapshot = input.readMessage(StoreSnapshot.parser(), ExtensionRegistryLite.getEmptyRegistry());
-        if (snapshot.getFormatVersion() != SNAPSHOT_FORMAT_VERSION || snapshot.getSessionsCount() != shardCount) {
-            throw new IllegalStateException("expected a snapshot of version " + SNAPSHOT_FORMAT_VERSION + " with "
+        if (snapshot.getFormatVersion() > FormatVersion.CURRENT || snapshot.getSessionsCount() != shardCount) {
+            throw new IllegalStateException("expected a snapshot of at most version " + FormatVersion.CURRENT + " with "
                     + shardCount + " shards, got version " + snapshot.getFormatVersion() + " with "
                     + snapshot.getSessionsCount());
         }
-        return new StoreState(
-                snapshot,
-                Catalog.readFrom(input, shardCount),
-                Slices.readFrom(input),
-                new EventLog(files, snapshot.getLog()));
+        StoreState state =
+                new StoreState(snapshot, Catalog.readFrom(input, shardCount), new EventLog(files, snapshot.getLog()));
+        state.slices.readFrom(input, state.isUpgraded());
+        if (state.isUpgraded()) {
+            state.stockRecords.readFrom(input);
+        }
+        return state;
+    }
+
+    /** Returns the highest {@link FormatVersion} of the applied commands. Thread-safe. */
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Returns whether a command of version 2 was applied. Until then, every effect is that of version 1. Thread-safe. */
+    public boolean isUpgraded() {
+        return formatVersion > FormatVersion.V1;
     }
 
     public int getShardCount() {
@@ -153,6 +171,14 @@ public final class StoreState {
         return slices;
     }
 
+    public StockRecords getStockRecords() {
+        return stockRecords;
+    }
+
+    public PendingDeliveries getPendingDeliveries() {
+        return pendingDeliveries;
+    }
+
     public PendingIntents getIntents() {
         return intents;
     }
@@ -206,16 +232,6 @@ public final class StoreState {
         return divergence;
     }
 
-    /** Returns the digest of the slices of each shard, for an audit. */
-    public List<SliceDigest> computeSliceDigests(int store) {
-        long[] digests = new long[sessions.size() + 1];
-        slices.streamKeys().forEach(key -> digests[getShard(key)] += SliceDigest.hashSlice(key, slices.getSlice(key)));
-        return IntStream.rangeClosed(1, sessions.size())
-                .mapToObj(shard -> new SliceDigest(
-                        store, shard, log.getPosition(), getSession(shard).getAppliedDirective(), digests[shard]))
-                .toList();
-    }
-
     /** Returns whether the store has taken a seed, and may still lack items and slices, so that a refusal would be wrong. */
     public boolean isRestarting() {
         return isRestarting;
@@ -238,7 +254,10 @@ public final class StoreState {
     /** Returns a state without slices, items or outcomes that continues at {@code newSeed}. It takes over the log. */
     StoreState restartFrom(StoreSeed newSeed) {
         log.restartLog(newSeed, retentionTimeMs);
-        StoreState restarted = createEmpty(sessions.size(), log);
+        StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
+                .setFormatVersion(formatVersion)
+                .addAllPendingDeliveryLines(pendingDeliveries.getLines());
+        StoreState restarted = createEmpty(retained, sessions.size(), log);
         restarted.sessions.forEach(session -> session.restartSession(newSeed));
         restarted.seed = newSeed.toBuilder().clearTills().build();
         restarted.retentionTimeMs = retentionTimeMs;
@@ -259,6 +278,14 @@ public final class StoreState {
                     .setLastPosition(lastPosition)
                     .build();
         }
+    }
+
+    /** Returns the items of {@code shard}, then its other keys that have a slice, in the same order on every replica. */
+    LongStream streamKeys(int shard) {
+        return LongStream.concat(
+                IntStream.range(0, catalog.getItemCount(shard))
+                        .mapToLong(index -> Keys.ofItem(index, shard, sessions.size())),
+                slices.streamSparseKeys().filter(key -> getShard(key) == shard).sorted());
     }
 
     CreditLimit getCreditLimit() {
@@ -283,14 +310,23 @@ public final class StoreState {
         return shards;
     }
 
-    /** Logs an event, and applies its effects to the slices. */
+    /** Logs an event, and applies its effects to the slices and the stock records. */
     LogRecord appendRecord(LogRecord.Builder builder) {
         if (!builder.hasOutcome()) {
             builder.setRecordedAtMs(wallTimeMs);
         }
         LogRecord record = log.appendRecord(builder, retentionTimeMs);
-        effects.forEachEffect(record, slices);
+        effects.forEachEffect(record, effectSink);
         return record;
+    }
+
+    /** Returns the start of an outcome of {@code request} in the command that is being applied. */
+    Outcome.Builder createOutcome(EncodedRequest request) {
+        return Outcome.newBuilder()
+                .setRequest(request)
+                .setRecordedAtMs(wallTimeMs)
+                .setMode(ModeCodec.encodeMode(getMode()))
+                .setFormatVersion(isUpgraded() ? formatVersion : 0);
     }
 
     void finishRestartIfConnected() {
@@ -308,7 +344,10 @@ public final class StoreState {
                 .forEach(charge -> appendRecord(LogRecord.newBuilder().setReleasedCharge(charge)));
     }
 
-    void advanceClocks(StoreCommand command) {
+    void beginCommand(StoreCommand command) {
+        if (command.getFormatVersion() > formatVersion) {
+            formatVersion = command.getFormatVersion();
+        }
         wallTimeMs = command.getWallTimeMs();
         retentionTimeMs = Math.max(retentionTimeMs, command.getRetentionTimeMs());
     }
@@ -335,7 +374,8 @@ public final class StoreState {
         if (divergence.getLastPosition() > 0) {
             head.setDivergence(divergence);
         }
-        head.setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+        head.setFormatVersion(formatVersion)
+                .addAllPendingDeliveryLines(pendingDeliveries.getLines())
                 .setRetentionTimeMs(retentionTimeMs)
                 .setArchivedPosition(archivedPosition)
                 .setIsSuperseded(isSuperseded)
@@ -348,29 +388,10 @@ public final class StoreState {
         List<Supplier<SpendingSnapshot>> spendingEncoders =
                 spending.stream().map(UnreflectedSpending::captureSnapshot).toList();
         Supplier<LogSnapshot> logEncoder = log.captureSnapshot();
-        SnapshotPart catalogPart = catalog.captureSnapshot();
-        SnapshotPart slicesPart = slices.captureSnapshot();
-        return new Snapshot() {
-            @Override
-            public void writeTo(OutputStream stream) throws IOException {
-                sessionEncoders.forEach(encoder -> head.addSessions(encoder.get()));
-                spendingEncoders.forEach(encoder -> head.addSpending(encoder.get()));
-                CodedOutputStream output = CodedOutputStream.newInstance(stream);
-                output.writeMessageNoTag(head.setLog(logEncoder.get()).build());
-                catalogPart.writeTo(output);
-                slicesPart.writeTo(output);
-                output.flush();
-            }
-
-            @Override
-            public List<FilePrefix> getFiles() {
-                return EventLog.listFiles(head.getLog());
-            }
-
-            @Override
-            public void close() {
-                slices.releaseSnapshot();
-            }
-        };
+        SnapshotPart body = SnapshotPart.concatenateParts(
+                catalog.captureSnapshot(),
+                slices.captureSnapshot(isUpgraded()),
+                isUpgraded() ? stockRecords.captureSnapshot() : SnapshotPart.EMPTY);
+        return new CapturedSnapshot(head, sessionEncoders, spendingEncoders, logEncoder, body);
     }
 }

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and reaches the disk only through the event log.
  */
 public final class StoreStateMachine implements StateMachine<Result> {
-    public static final int COMMAND_FORMAT_VERSION = 1;
 
     private final int store;
     private final int shardCount;
@@ -50,9 +50,8 @@ public final class StoreStateMachine implements StateMachine<Result> {
     }
 
     /** Returns null while a snapshot is being restored. Thread-safe. */
-    public @Nullable Catalog findCatalog() {
-        StoreState current = state;
-        return current == null ? null : current.getCatalog();
+    public @Nullable StoreState findState() {
+        return state;
     }
 
     public boolean hasState() {
@@ -60,15 +59,20 @@ public final class StoreStateMachine implements StateMachine<Result> {
     }
 
     @Override
+    public int getMaxFormatVersion() {
+        return FormatVersion.CURRENT;
+    }
+
+    @Override
     public Result apply(long index, ByteString bytes) {
         StoreCommand command = parseCommand(index, bytes);
         StoreState current = getState();
-        current.advanceClocks(command);
+        current.beginCommand(command);
         return switch (command.getKindCase()) {
             case ATTEMPT ->
                 current.isSuperseded()
                         ? Result.Rejected.SUPERSEDED
-                        : new Evaluation(current, store, command.getAttempt(), command.getWallTimeMs()).applyAttempt();
+                        : new Evaluation(current, store, command.getAttempt()).applyAttempt();
             case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
             case MODE_CHANGE -> {
                 if (current.isSealed()) {
@@ -86,6 +90,11 @@ public final class StoreStateMachine implements StateMachine<Result> {
             }
             case PROGRESS -> {
                 current.applyProgress(command.getProgress());
+                yield Result.Applied.NO_DECISIONS;
+            }
+            case UPGRADE -> Result.Applied.NO_DECISIONS;
+            case DISCARD_PENDING_SKU -> {
+                current.getPendingDeliveries().discardLines(command.getDiscardPendingSku());
                 yield Result.Applied.NO_DECISIONS;
             }
             case SEED -> {
@@ -141,9 +150,9 @@ public final class StoreStateMachine implements StateMachine<Result> {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the command at index " + index + " is malformed", e);
         }
-        if (command.getFormatVersion() != COMMAND_FORMAT_VERSION) {
+        if (command.getFormatVersion() < FormatVersion.V1 || command.getFormatVersion() > FormatVersion.CURRENT) {
             throw new IllegalStateException("the command at index " + index + " has format version "
-                    + command.getFormatVersion() + ", expected " + COMMAND_FORMAT_VERSION);
+                    + command.getFormatVersion() + ", expected 1 to " + FormatVersion.CURRENT);
         }
         return command;
     }

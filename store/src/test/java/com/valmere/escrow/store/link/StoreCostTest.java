@@ -3,6 +3,7 @@ package com.valmere.escrow.store.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
@@ -179,7 +180,7 @@ class StoreCostTest {
     }
 
     private static ByteString encodeCommand(StoreCommand.Builder command) {
-        return command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
+        return command.setFormatVersion(FormatVersion.CURRENT)
                 .setWallTimeMs(1_800_000_000_000L)
                 .build()
                 .toByteString();

@@ -3,13 +3,16 @@ package com.valmere.escrow.store.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.store.wire.EncodedRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -40,13 +43,31 @@ class RequestCodecTest {
         return switch (type) {
             case SALE ->
                 new Operation.Sale(
-                        createLines(), random.nextLong(), createQuantity(), createQuantity(), pickOrNull(card));
+                        createLines(),
+                        random.nextLong(),
+                        createQuantity(),
+                        createQuantity(),
+                        pickOrNull(card),
+                        random.nextBoolean());
             case VOID -> new Operation.VoidSale(createIdentity());
             case RETURN ->
                 new Operation.Return(
-                        createLines(), random.nextLong(), createQuantity(), random.nextBoolean(), pickOrNull(original));
-            case DELIVERY -> new Operation.Delivery(createLines(), random.nextBoolean());
-            case WRITE_OFF -> new Operation.WriteOff(createLines());
+                        createLines(),
+                        random.nextLong(),
+                        createQuantity(),
+                        random.nextBoolean(),
+                        pickOrNull(original),
+                        createQuantity(),
+                        pickOrNull(card));
+            case DELIVERY ->
+                new Operation.Delivery(
+                        createLines(),
+                        DeliveryReason.of(random.nextBoolean(), random.nextBoolean()),
+                        Collections.nCopies(
+                                random.nextInt(3), new PendingLine("tea", createQuantity(), createQuantity() - 1)),
+                        pickOrNull(createIdentity()));
+            case WRITE_OFF -> new Operation.WriteOff(createLines(), random.nextBoolean());
+            case COUNT -> new Operation.Count(createLines());
             case ACCOUNT_SIGNUP -> new Operation.AccountSignup(random.nextLong());
             case GIFT_CARD_ISSUE -> new Operation.GiftCardIssue(card);
             case SUPPLIER_CHARGE -> new Operation.SupplierCharge("laiterie é", createQuantity());

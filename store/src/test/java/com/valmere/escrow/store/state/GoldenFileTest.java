@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.FoundLimits;
 import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,51 +30,47 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The files of format version 1. Nodes of different releases share one Raft log and exchange their files, so a release
+ * The files of each format version. Nodes of different releases share one Raft log and exchange their files, so a release
  * must read these and, given the same commands, write the same bytes.
  */
 class GoldenFileTest {
-    private static final Path DIRECTORY = Path.of("src/test/resources/golden/v1");
+    private static final Path DIRECTORY = Path.of("src/test/resources/golden");
     private static final String COMMANDS = "commands";
     private static final String SNAPSHOT = "snapshot";
     private static final long ACCOUNT = Keys.ofAccount("42");
 
-    @Test
-    void theScenarioProducesTheGoldenFiles() throws IOException {
-        MachineFixture store = runScenario();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theScenarioProducesTheGoldenFiles(int version) throws IOException {
+        MachineFixture store = runVersion1Scenario();
+        if (version > FormatVersion.V1) {
+            continueInVersion2(store);
+        }
         Map<String, ByteString> files = captureFiles(store);
         ByteString.Output commands = ByteString.newOutput();
         for (ByteString command : store.commands) {
             BytesValue.of(command).writeDelimitedTo(commands);
         }
         files.put(COMMANDS, commands.toByteString());
-        if (Boolean.getBoolean("escrow.updateGolden")) {
+        if (Boolean.getBoolean("escrow.updateGolden") && version == FormatVersion.CURRENT) {
             for (Map.Entry<String, ByteString> file : files.entrySet()) {
                 Files.write(
-                        Files.createDirectories(DIRECTORY).resolve(file.getKey()),
+                        Files.createDirectories(DIRECTORY.resolve("v" + version))
+                                .resolve(file.getKey()),
                         file.getValue().toByteArray());
             }
         }
 
-        assertThat(files).isEqualTo(readGoldenFiles());
+        assertThat(files).isEqualTo(readGoldenFiles(version));
     }
 
     @Test
-    void theGoldenSnapshotRestoresTheWholeState() throws IOException {
-        Map<String, ByteString> golden = readGoldenFiles();
-        golden.remove(COMMANDS);
-        MachineFixture store = new MachineFixture();
-        for (Map.Entry<String, ByteString> file : golden.entrySet()) {
-            try (DiskFile output = store.disk.openFile(file.getKey())) {
-                output.write(0, file.getValue().asReadOnlyByteBuffer());
-            }
-        }
-
-        store.machine.restoreSnapshot(golden.get(SNAPSHOT).newInput());
-
-        StoreState state = store.getState();
+    void theSnapshotOfVersion1RestoresTheWholeState() throws IOException {
+        StoreState state = restoreGoldenSnapshot(1);
         assertThat(state.getSlices().getSlice(state.getCatalog().findKey("04006381333931")))
                 .isEqualTo(58);
         assertThat(state.getPartitionedPoints(ACCOUNT, 500, 0)).isEqualTo(470);
@@ -76,11 +78,66 @@ class GoldenFileTest {
         assertThat(state.getCharges().getChargeCount()).isEqualTo(1);
         assertThat(state.getLog().findLastReversal(new Identity("7", 1)).getPosition())
                 .isEqualTo(2);
-        assertThat(captureFiles(store)).isEqualTo(golden);
     }
 
-    private static MachineFixture runScenario() {
+    @Test
+    void theSnapshotOfVersion2RestoresTheWholeState() throws IOException {
+        StoreState state = restoreGoldenSnapshot(2);
+
+        assertThat(state.getSlices().getExclusive(0)).isEqualTo(7);
+        assertThat(state.getSlices().getStandby(0)).isEqualTo(60);
+        assertThat(state.getStockRecords().getStock(0)).isEqualTo(4);
+        assertThat(state.getStockRecords().isCarried(1)).isFalse();
+        assertThat(state.getStockRecords().getRemainingFoundLimit(0)).isEqualTo(5);
+        assertThat(state.getPendingDeliveries().getLines()).hasSize(1);
+        assertThat(state.getSession(1).soldOutMarkers.getCause(1))
+                .isEqualTo(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE);
+    }
+
+    /** Also checks that the restored state writes the same files again. */
+    private static StoreState restoreGoldenSnapshot(int version) throws IOException {
+        Map<String, ByteString> golden = readGoldenFiles(version);
+        golden.remove(COMMANDS);
         MachineFixture store = new MachineFixture();
+        for (Map.Entry<String, ByteString> file : golden.entrySet()) {
+            try (DiskFile output = store.disk.openFile(file.getKey())) {
+                output.write(0, file.getValue().asReadOnlyByteBuffer());
+            }
+        }
+        store.machine.restoreSnapshot(golden.get(SNAPSHOT).newInput());
+        assertThat(captureFiles(store)).isEqualTo(golden);
+        return store.getState();
+    }
+
+    private static void continueInVersion2(MachineFixture store) {
+        store.formatVersion = 2;
+        store.applyCommand(StoreCommand.newBuilder().setUpgrade(true));
+        store.applyDirective(Directive.newBuilder()
+                .setFoundLimits(FoundLimits.newBuilder().addLimits(12).addLimits(9_600)));
+        store.applyDirective(Directive.newBuilder()
+                .setStandbyGrant(KeyQuantities.newBuilder().addKeys(0).addQuantities(5)));
+        store.changeMode(Mode.PARTITIONED);
+        List<Line> lines = List.of(new Line(0, 70, 199));
+        store.applyOperation(new Operation.Sale(lines, ACCOUNT, 0, 10, null, true));
+        store.applyOperation(new Operation.WriteOff(lines, true));
+        store.applyOperation(new Operation.Return(
+                lines, ACCOUNT, 0, true, new Operation.OriginalSale(1, new Identity("7", 9)), 10, null));
+        store.applyOperation(new Operation.Count(List.of(new Line(0, 4, Line.NO_PRICE))));
+        store.applyOperation(new Operation.Delivery(
+                List.of(), DeliveryReason.TRANSFER, List.of(new PendingLine("tea", 4, 250)), null));
+        store.changeMode(Mode.RECOVERY);
+        store.applyDirective(Directive.newBuilder()
+                .setPromotion(KeyQuantities.newBuilder().addKeys(0).addQuantities(70)));
+        store.applyDirective(Directive.newBuilder()
+                .setDemotion(KeyQuantities.newBuilder().addKeys(0).addQuantities(7)));
+        store.applyDirective(Directive.newBuilder()
+                .setSoldOut(KeyList.newBuilder().addKeys(1))
+                .setCause(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE));
+    }
+
+    private static MachineFixture runVersion1Scenario() {
+        MachineFixture store = new MachineFixture();
+        store.formatVersion = FormatVersion.V1;
         List<Line> lines = List.of(new Line(0, 2, 199), new Line(1, 350, Line.NO_PRICE));
         store.changeMode(Mode.RECOVERY);
         store.applyDirective(Directive.newBuilder()
@@ -95,7 +152,7 @@ class GoldenFileTest {
         store.applyOperation(
                 new Operation.Return(lines, ACCOUNT, 5, true, new Operation.OriginalSale(1, new Identity("7", 1))));
         store.applyOperation(new Operation.VoidSale(new Identity("8", 1)));
-        store.applyOperation(new Operation.Delivery(lines, true));
+        store.applyOperation(new Operation.Delivery(lines, DeliveryReason.FOUND));
         store.applyOperation(new Operation.AccountSignup(Keys.ofAccount("43")));
         store.applyOperation(new Operation.SupplierCharge("dairy", 500));
         store.applyDirective(Directive.newBuilder()
@@ -126,9 +183,9 @@ class GoldenFileTest {
         return files;
     }
 
-    private static Map<String, ByteString> readGoldenFiles() throws IOException {
+    private static Map<String, ByteString> readGoldenFiles(int version) throws IOException {
         Map<String, ByteString> files = new TreeMap<>();
-        try (Stream<Path> paths = Files.list(DIRECTORY)) {
+        try (Stream<Path> paths = Files.list(DIRECTORY.resolve("v" + version))) {
             for (Path path : paths.toList()) {
                 files.put(path.getFileName().toString(), ByteString.copyFrom(Files.readAllBytes(path)));
             }

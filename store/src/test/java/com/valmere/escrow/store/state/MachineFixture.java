@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.state;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
@@ -27,6 +28,7 @@ final class MachineFixture {
             1, 1, new LogFiles(disk, new LogSettings(8, LogSettings.DEFAULT.retentionMs()), _ -> {}));
     final List<ByteString> commands = new ArrayList<>();
 
+    int formatVersion = FormatVersion.CURRENT;
     long wallTimeMs = 1_800_000_000_000L;
     private long lastSequence;
 
@@ -43,7 +45,7 @@ final class MachineFixture {
     }
 
     Result applyCommand(StoreCommand.Builder command) {
-        commands.add(command.setFormatVersion(StoreStateMachine.COMMAND_FORMAT_VERSION)
+        commands.add(command.setFormatVersion(formatVersion)
                 .setWallTimeMs(wallTimeMs)
                 .setRetentionTimeMs(commands.size())
                 .build()

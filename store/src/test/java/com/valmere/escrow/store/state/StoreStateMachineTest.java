@@ -136,14 +136,14 @@ class StoreStateMachineTest {
     void validDeliveriesCannotOverflowASlice() {
         store.changeMode(Mode.PARTITIONED);
         Operation largest = new Operation.Delivery(
-                Collections.nCopies(Limits.MAX_LINE_COUNT, new Line(0, Limits.MAX_QUANTITY, Line.NO_PRICE)), false);
+                Collections.nCopies(Limits.MAX_LINE_COUNT, new Line(0, Limits.MAX_QUANTITY, Line.NO_PRICE)));
         for (int i = 0; i < 100; i++) {
             store.applyOperation(largest);
         }
 
         assertThat(getOutcome(store.applyOperation(largest)).getRefusal().getCode())
                 .isEqualTo(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED);
-        assertThat(getOutcome(store.applyOperation(new Operation.Delivery(List.of(new Line(0, 1_000_000, 5)), false)))
+        assertThat(getOutcome(store.applyOperation(new Operation.Delivery(List.of(new Line(0, 1_000_000, 5)))))
                         .hasRefusal())
                 .isFalse();
     }
@@ -152,7 +152,7 @@ class StoreStateMachineTest {
     void repeatedSalesAndVoidsCannotOverflowAReport() {
         store.changeMode(Mode.PARTITIONED);
         List<Line> lines = Collections.nCopies(Limits.MAX_LINE_COUNT, new Line(0, Limits.MAX_QUANTITY, Line.NO_PRICE));
-        store.applyOperation(new Operation.Delivery(lines, false));
+        store.applyOperation(new Operation.Delivery(lines));
         Outcome sale = Outcome.getDefaultInstance();
         for (int i = 0; i < 100 && !sale.hasRefusal(); i++) {
             sale = getOutcome(store.applyOperation(new Operation.Sale(lines, Operation.NO_ACCOUNT, 0, 0, null)));

@@ -32,14 +32,30 @@ public final class HistorySums {
     /** Adds the effect of {@code recorded} on the keys for which {@code isWithinCut} is true. */
     public void addOperation(RecordedOperation recorded, LongPredicate isWithinCut) {
         switch (recorded.request().operation()) {
-            case Operation.Sale sale -> addSale(sale, 1, isWithinCut);
+            case Operation.Sale sale -> {
+                addSale(sale, 1, isWithinCut);
+                addLines(changes, recorded.foundLines(), 1, isWithinCut);
+            }
             case Operation.VoidSale _ -> addSale(recorded.voidedSale(), -1, isWithinCut);
             case Operation.Return saleReturn -> {
                 addLines(changes, saleReturn.lines(), saleReturn.restock() ? 1 : 0, isWithinCut);
-                add(changes, saleReturn.accountKey(), -saleReturn.reversePoints(), isWithinCut);
+                add(
+                        changes,
+                        saleReturn.accountKey(),
+                        saleReturn.restorePoints() - saleReturn.reversePoints(),
+                        isWithinCut);
+                if (saleReturn.giftCard() != null) {
+                    add(
+                            changes,
+                            saleReturn.giftCard().key(),
+                            saleReturn.giftCard().amount(),
+                            isWithinCut);
+                }
             }
             case Operation.Delivery delivery -> addLines(changes, delivery.lines(), 1, isWithinCut);
             case Operation.WriteOff writeOff -> addLines(changes, writeOff.lines(), -1, isWithinCut);
+            // The shard records the effect of a count as an adjustment.
+            case Operation.Count _ -> {}
             case Operation.GiftCardIssue(Operation.GiftCardAmount card) ->
                 (isWithinCut.test(card.key()) ? issues : laterIssues).addTo(card.key(), card.amount());
             case Operation.AccountSignup _, Operation.SupplierCharge _ -> {}

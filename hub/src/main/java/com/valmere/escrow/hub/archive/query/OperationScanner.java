@@ -63,6 +63,7 @@ public final class OperationScanner {
             case Operation.Return saleReturn -> saleReturn.lines();
             case Operation.Delivery delivery -> delivery.lines();
             case Operation.WriteOff writeOff -> writeOff.lines();
+            case Operation.Count count -> count.lines();
             case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> List.of();
         };
     }
@@ -76,14 +77,21 @@ public final class OperationScanner {
             case Operation.Return saleReturn
             when saleReturn.original() != null ->
                 saleReturn.original().identity().till();
+            case Operation.Delivery delivery
+            when delivery.original() != null -> delivery.original().till();
             default -> "";
         };
         int characterCount = request.identity().till().length()
                 + Objects.requireNonNullElse(request.reference(), "").length()
                 + operationText.length();
+        int lineCount = getLines(recorded).size()
+                + recorded.foundLines().size()
+                + (request.operation() instanceof Operation.Delivery delivery
+                        ? delivery.pendingLines().size()
+                        : 0);
         return MAX_FIXED_FIELDS_SIZE_BYTES
                 + characterCount * MAX_CHARACTER_SIZE_BYTES
-                + getLines(recorded).size() * MAX_LINE_SIZE_BYTES;
+                + lineCount * MAX_LINE_SIZE_BYTES;
     }
 
     /** The page ends at {@code limit} operations, or with the one that reaches {@code maxSizeBytes}. */

@@ -1,0 +1,71 @@
+package com.valmere.escrow.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.store.StoreFixture.Answer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A delivery in a cut may name an item that was created during that cut. */
+class PendingDeliveryTest {
+    private static final Map<String, Object> DELIVERY =
+            Map.of("lines", List.of(StoreFixture.createLine("milk", 3), StoreFixture.createLine("04006381333931", 24)));
+
+    private final StoreFixture store = new StoreFixture();
+    private final long milk = store.addItem("milk", 0);
+
+    @Test
+    void aPendingLineIsBookedOnceWhenTheStoreLearnsTheItem() {
+        store.partitionStore();
+        Map<String, Object> request = store.createBody(DELIVERY);
+        Answer receipt = store.post("/v1/deliveries", request);
+        assertThat(listPendingSkus(receipt)).containsExactly("04006381333931");
+        assertThat(store.getSlice("milk")).isEqualTo(3);
+        store.reconnectStore();
+
+        long pen = store.addItem("4006381333931", 0);
+        store.addItem("tea", 0);
+
+        assertThat(store.post("/v1/deliveries", request).body()).isEqualTo(receipt.body());
+        assertThat(store.getMergedTotals(pen).credited).isEqualTo(24);
+        assertThat(store.getMergedTotals(pen).stockChange).isEqualTo(24);
+        assertThat(store.getMergedTotals(milk).credited).isEqualTo(3);
+        assertThat(listPendingSkus(store.get("/v1/pending-deliveries"))).isEmpty();
+    }
+
+    @Test
+    void aSkuThatNoItemHasIsListedUntilItIsDiscarded() {
+        store.partitionStore();
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("mlik", 5));
+        store.reconnectStore();
+
+        assertThat(listPendingSkus(store.get("/v1/pending-deliveries"))).containsExactly("mlik");
+        assertThat(listPendingSkus(store.delete("/v1/pending-deliveries/mlik"))).isEmpty();
+        assertThat(store.getMergedTotals(store.addItem("mlik", 0)).credited).isZero();
+    }
+
+    @Test
+    void aConnectedStoreRefusesAnUnknownSku() {
+        assertThat(store.postOperation("/v1/deliveries", DELIVERY).getSummary()).isEqualTo("unknown_item");
+
+        assertThat(store.getMergedTotals(milk).credited).isZero();
+        assertThat(listPendingSkus(store.get("/v1/pending-deliveries"))).isEmpty();
+    }
+
+    @Test
+    void theNumberOfPendingLinesIsLimited() {
+        store.partitionStore();
+        Map<String, Object> largest = Map.of("lines", Collections.nCopies(1_000, StoreFixture.createLine("tea", 1)));
+        for (int i = 0; i < 10; i++) {
+            assertThat(store.postOperation("/v1/deliveries", largest).status()).isEqualTo(201);
+        }
+
+        assertThat(store.postOperation("/v1/deliveries", DELIVERY).getSummary()).isEqualTo("unknown_item");
+    }
+
+    private static List<String> listPendingSkus(Answer answer) {
+        return answer.body().required("pending_lines").findValuesAsString("sku");
+    }
+}

@@ -1,0 +1,84 @@
+package com.valmere.escrow.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.store.StoreFixture.Answer;
+import com.valmere.escrow.store.state.StoreState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A return refunds points and a gift card, within what its original paid in those ways. */
+class RefundTest {
+    private static final String CODE = "CARD";
+
+    private final StoreFixture store = new StoreFixture();
+    private final long account = store.addAccount("42", 100, 100);
+    private final long card = GiftCardHasher.createInsecure().computeKey(CODE);
+
+    @BeforeEach
+    void payWithPointsAndCard() {
+        store.hubs.pushGrant(card, 2_000);
+        store.waitForDirectives();
+        Answer sale = store.postOperation(
+                "/v1/sales",
+                Map.of(
+                        "lines",
+                        List.of(),
+                        "account",
+                        "42",
+                        "redeem_points",
+                        40,
+                        "gift_card",
+                        Map.of("code", CODE, "amount", 2_000)));
+        assertThat(sale.status()).isEqualTo(201);
+    }
+
+    @Test
+    void partialRefundsAddUpToThePayment() {
+        assertThat(postRefund(StoreFixture.STORE, "42", 30, CODE, 1_500)).isEqualTo("201");
+
+        assertThat(postRefund(StoreFixture.STORE, "42", 11, CODE, 500)).isEqualTo("exceeds_original");
+        assertThat(postRefund(StoreFixture.STORE, "42", 10, CODE, 501)).isEqualTo("exceeds_original");
+        assertThat(postRefund(StoreFixture.STORE, "43", 10, CODE, 500)).isEqualTo("exceeds_original");
+        assertThat(postRefund(StoreFixture.STORE, "42", 10, "OTHER", 500)).isEqualTo("exceeds_original");
+        assertThat(postRefund(StoreFixture.STORE, "42", 10, CODE, 500)).isEqualTo("201");
+        assertThat(store.getMergedTotals(account).credited).isEqualTo(40);
+        assertThat(store.getMergedTotals(card).credited).isEqualTo(2_000);
+    }
+
+    @Test
+    void inACutOnlyACheckedRefundReturnsToTheSlice() {
+        store.cutLink();
+        StoreState state = store.getState(store.getLeader());
+        store.simulator.runUntil(() -> !state.getSessionOfKey(account).isLive()
+                && !state.getSessionOfKey(card).isLive());
+
+        assertThat(postRefund(StoreFixture.STORE, "42", 30, CODE, 500)).isEqualTo("201");
+        assertThat(postRefund(StoreFixture.STORE + 1, "42", 900, CODE, 9_000)).isEqualTo("201");
+
+        store.reconnectStore();
+        assertThat(List.of(account, card))
+                .map(key -> store.getMergedTotals(key).retained)
+                .containsExactly(30L, 500L);
+        assertThat(List.of(account, card))
+                .map(key -> store.getMergedTotals(key).credited)
+                .containsExactly(930L, 9_500L);
+    }
+
+    private String postRefund(int originalStore, String accountNumber, long points, String code, long amount) {
+        return store.postOperation(
+                        "/v1/returns",
+                        Map.ofEntries(
+                                Map.entry("lines", List.of()),
+                                Map.entry(
+                                        "original",
+                                        Map.of("store", originalStore, "till", StoreFixture.TILL, "sequence", 1)),
+                                Map.entry("account", accountNumber),
+                                Map.entry("restore_points", points),
+                                Map.entry("gift_card", Map.of("code", code, "amount", amount))))
+                .getSummary();
+    }
+}
