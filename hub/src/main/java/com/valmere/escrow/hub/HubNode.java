@@ -83,7 +83,7 @@ public final class HubNode implements Node {
 
     @Override
     public boolean isReady() {
-        return replica.isReady();
+        return replica.isReady() && replica.hasQuorum();
     }
 
     @Override

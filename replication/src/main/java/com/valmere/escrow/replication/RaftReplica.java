@@ -2,12 +2,14 @@ package com.valmere.escrow.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.replication.gate.ForkDetector;
 import com.valmere.escrow.replication.gate.RejoinGate;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.raft.Consensus;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Metrics;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -29,11 +31,13 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Owner, StateKeeper.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+    private static final long IDLE_POLL_INTERVAL_MS = 5;
 
     private final NodeContext context;
     private final RaftSettings settings;
     private final RejoinGate gate;
     private final RaftLog log;
+    private final ForkDetector forkDetector;
     private final CommandQueue<R> commands;
     private final StateKeeper<R> state;
     private final ReadBarriers readBarriers;
@@ -47,6 +51,8 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private @Nullable NodeId leader;
     private volatile boolean isLeader;
     private volatile boolean isReady;
+    private volatile boolean hasQuorum;
+    private EventLoop.@Nullable Timer quorumTimer;
     private boolean isProposalScheduled;
 
     RaftReplica(NodeContext context, RaftSettings settings, StateMachine<R> stateMachine) throws IOException {
@@ -55,9 +61,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         maxFormatVersions[context.id().replica() - 1] = stateMachine.getMaxFormatVersion();
         gate = new RejoinGate(context, settings, this);
         log = gate.getLog();
+        forkDetector = new ForkDetector(log);
         commands = new CommandQueue<>(settings);
         state = new StateKeeper<>(context, settings, stateMachine, log, commands, this);
-        readBarriers = new ReadBarriers(context, settings, () -> mayVote() ? consensus : null, state::getAppliedIndex);
+        readBarriers =
+                new ReadBarriers(context, settings, () -> mayCampaign() ? consensus : null, state::getAppliedIndex);
         transfer = new LeadershipTransfer(context, settings, this::scheduleProposal);
         syncDurations = context.metrics()
                 .createDurationHistogram("escrow_raft_sync_seconds", "Duration of a write and fsync of the Raft log.");
@@ -105,6 +113,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public boolean hasQuorum() {
+        return hasQuorum;
+    }
+
+    @Override
     public int getGroupFormatVersion() {
         int groupVersion = Integer.MAX_VALUE;
         for (int version : maxFormatVersions) {
@@ -135,6 +148,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     @Override
     public boolean mayVote() {
+        return mayCampaign() || gate.getState() == RejoinGate.State.REFILLING;
+    }
+
+    @Override
+    public boolean mayCampaign() {
         return gate.getState() == RejoinGate.State.OPEN;
     }
 
@@ -158,6 +176,19 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public void handleFork(NodeId peer) {
+        LOGGER.error(
+                "{} has committed up to index {}, and {} may lack some of that. It moves its data to {}/ and refills.",
+                context.id(),
+                log.getCommitIndex(),
+                peer,
+                PreservedDirectories.DIRECTORY);
+        state.suspendWrites();
+        updateConsensus();
+        preserveHistoryWhenIdle();
+    }
+
+    @Override
     public void handleGateChange() {
         updateConsensus();
     }
@@ -175,11 +206,37 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
         RaftEnvelope envelope = RaftEnvelope.parseFrom(payload);
         maxFormatVersions[sender.replica() - 1] = envelope.getMaxFormatVersion();
+        switch (consensus == null ? ForkDetector.Result.NO_FORK : forkDetector.checkEnvelope(envelope, mayCampaign())) {
+            case NO_FORK -> handleEnvelope(sender, envelope);
+            case PEER_BRANCH_WINS -> handleFork(sender);
+            case LOCAL_BRANCH_WINS -> LOGGER.debug("{} ignores {}, whose history has forked", context.id(), sender);
+        }
+    }
+
+    private void handleEnvelope(NodeId sender, RaftEnvelope envelope) throws InvalidProtocolBufferException {
         log.witnessNumber(sender, envelope.getRecordNumber());
-        IoTask.runOrHalt(context.loop(), () -> gate.checkWitnessedNumber(sender, envelope.getWitnessedNumber()));
+        IoTask.runOrHalt(context.loop(), () -> {
+            gate.checkWitnessedNumber(sender, envelope.getWitnessedNumber());
+            if (leader != null && !envelope.getIsRejoining()) {
+                gate.handleIntactPeer();
+            }
+        });
         if (consensus != null) {
             consensus.handleEnvelope(sender, envelope);
         }
+    }
+
+    private void preserveHistoryWhenIdle() {
+        if (!state.isIdle() || log.isMaintenanceRunning()) {
+            context.loop().schedule(IDLE_POLL_INTERVAL_MS, this::preserveHistoryWhenIdle);
+            return;
+        }
+        IoTask.runOrHalt(context.loop(), () -> {
+            gate.preserveHistory();
+            forkDetector.forgetFork();
+            state.resumeWrites();
+            updateConsensus();
+        });
     }
 
     private void updateConsensus() {
@@ -220,7 +277,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     private void updateLeadership() {
-        Consensus voter = mayVote() ? consensus : null;
+        Consensus voter = mayCampaign() ? consensus : null;
         boolean isCurrent = voter != null && voter.isCurrent();
         isReady = voter != null && (isReady || isCurrent);
         boolean isLeaderNow = voter != null && voter.isElected() && isCurrent;
@@ -231,6 +288,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         }
         isLeader = isLeaderNow;
         leader = leaderNow;
+        updateQuorum();
         LOGGER.info("{} is in term {} with leader {}", context.id(), log.getTerm(), leader);
         UnavailableException failure = new UnavailableException("the leader of " + context.id() + " has changed");
         commands.failCommands(failure);
@@ -241,7 +299,30 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         List.copyOf(leadershipListeners).forEach(Runnable::run);
     }
 
+    private void updateQuorum() {
+        if (quorumTimer != null) {
+            quorumTimer.cancel();
+        }
+        if (leader == null) {
+            quorumTimer = context.loop().schedule(2 * settings.leaderTimeoutMs(), () -> hasQuorum = false);
+        } else {
+            hasQuorum = true;
+        }
+    }
+
+    private double countPreservedDirectories() {
+        try {
+            return gate.getPreservedDirectories().listNames().size();
+        } catch (IOException _) {
+            return Double.NaN;
+        }
+    }
+
     private void registerGauges(Metrics metrics) {
+        metrics.registerGauge(
+                "escrow_raft_preserved_directories",
+                "Forked histories that await recovery.",
+                this::countPreservedDirectories);
         metrics.registerGauge("escrow_raft_leader", "1 if this node leads its group.", () -> isLeader ? 1 : 0);
         metrics.registerGauge("escrow_raft_ready", "1 if this node has caught up and may vote.", () -> isReady ? 1 : 0);
         metrics.registerGauge("escrow_raft_term", "The Raft term, which rises with each election.", log::getTerm);

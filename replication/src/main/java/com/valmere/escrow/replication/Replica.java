@@ -40,6 +40,9 @@ public interface Replica<R> {
     /** Returns whether this node has caught up and may vote. Thread-safe. */
     boolean isReady();
 
+    /** Returns false once this node has known no leader for longer than an election takes. Thread-safe. */
+    boolean hasQuorum();
+
     /**
      * Returns the lowest {@link StateMachine#getMaxFormatVersion} of the three members, as last heard from each. A
      * member not heard since this node started counts as 1, and only a leader hears both peers. The value can therefore

@@ -1,5 +1,6 @@
 package com.valmere.escrow.replication;
 
+import com.valmere.escrow.replication.gate.ForkDetector;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
@@ -16,6 +17,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
 
         /** Returns the index after which a follower needs the entries. */
         long getRetainedIndex();
+
+        /** The snapshot of {@code peer} may lack commands that this node has committed. */
+        void handleFork(NodeId peer);
     }
 
     private final NodeContext context;
@@ -51,7 +56,9 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
     private final SnapshotWriter writer;
     private final LogCompactor compactor;
     private final Rpc<SnapshotRequest, SnapshotResponse> rpc;
+    private final SnapshotServer server;
     private long appliedIndex;
+    private boolean isSuspended;
     private boolean isUsable;
     private boolean isCorrupt;
     private boolean isDownloading;
@@ -76,7 +83,8 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
         writer = new SnapshotWriter(context, store, stateMachine);
         compactor = new LogCompactor(context, settings, log);
         rpc = new Rpc<>(context, Channel.SNAPSHOT, SnapshotRequest.parser(), SnapshotResponse.parser());
-        rpc.serve(new SnapshotServer(context.loop(), store, this)::handleRequest);
+        server = new SnapshotServer(context.loop(), store, this);
+        rpc.serve(server::handleRequest);
     }
 
     /** Returns false while the state is damaged or is being replaced. */
@@ -92,13 +100,30 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
         return store.getManifest().getIndex();
     }
 
+    /** Starts no further snapshot, install or repair, so that the files can be moved once {@link #isIdle}. */
+    void suspendWrites() {
+        isSuspended = true;
+        isUsable = false;
+    }
+
+    boolean isIdle() {
+        return writer.isIdle() && !isDownloading;
+    }
+
+    /** Ends {@link #suspendWrites} with an empty state, after the files have been moved away. */
+    void resumeWrites() throws IOException {
+        isSuspended = false;
+        server.closeTransfers();
+        restoreState();
+    }
+
     /** Restores the snapshot, and applies the entries that the log knows to be committed. */
     void restoreState() throws IOException {
         int restore = ++restoreCount;
         isCorrupt = false;
         try {
             SnapshotManifest manifest = store.loadManifest();
-            alignLog(manifest);
+            log.alignWithSnapshot(manifest);
             store.restoreState(stateMachine);
             appliedIndex = manifest.getIndex();
             compactor.restartInterval();
@@ -109,7 +134,7 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
                 }
             });
         } catch (IOException | RuntimeException e) {
-            CorruptStateException corruption = Failures.findCause(e, CorruptStateException.class);
+            CorruptStateException corruption = findCorruption(e);
             if (corruption == null) {
                 throw e;
             }
@@ -177,19 +202,6 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
         }
     }
 
-    /** Makes the log continue the snapshot. */
-    private void alignLog(SnapshotManifest manifest) {
-        if (manifest.getIndex() < log.getBaseIndex()) {
-            throw new CorruptStateException("the log starts after index " + log.getBaseIndex()
-                    + ", but the snapshot ends at index " + manifest.getIndex());
-        }
-        if (log.containsEntry(manifest.getIndex(), manifest.getTerm())) {
-            log.advanceCommitIndex(manifest.getIndex());
-        } else {
-            log.resetTo(manifest.getIndex(), manifest.getTerm());
-        }
-    }
-
     private void applyEntries() throws IOException {
         while (!isCorrupt && appliedIndex < log.getCommitIndex()) {
             long index = appliedIndex + 1;
@@ -205,16 +217,25 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
     private void takeSnapshot() {
         long index = appliedIndex;
         compactor.restartInterval();
-        writer.writeSnapshot(index, log.getEntryTerm(index)).whenComplete((_, failure) -> {
-            if (failure == null) {
-                IoTask.runOrHalt(context.loop(), () -> compactor.compactLog(index, owner.getRetainedIndex()));
-            } else {
-                handleFailure(failure);
-            }
-        });
+        writer.writeSnapshot(index, log.getEntryTerm(index), log.getLineage().getRangesThrough(index))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        IoTask.runOrHalt(context.loop(), () -> compactor.compactLog(index, owner.getRetainedIndex()));
+                    } else {
+                        handleFailure(failure);
+                    }
+                });
     }
 
     private void finishDownload(NodeId source, SnapshotManifest manifest) throws IOException {
+        if (!isSuspended && new ForkDetector(log).mayBeForked(manifest)) {
+            owner.handleFork(source);
+        }
+        if (isSuspended) {
+            // The refill reuses the downloaded blocks.
+            endDownload(null);
+            return;
+        }
         if ((!isCorrupt && log.containsEntry(manifest.getIndex(), manifest.getTerm()))
                 || manifest.getIndex() < (isCorrupt ? log.getBaseIndex() : log.getCommitIndex())) {
             store.deleteDownload();
@@ -249,6 +270,9 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
     }
 
     private void startRepair() throws IOException {
+        if (isSuspended) {
+            return;
+        }
         if (repairAttemptCount == 0) {
             store.quarantineStateFiles();
             stateMachine.reset();
@@ -260,11 +284,18 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
     }
 
     private void handleFailure(Throwable failure) {
-        CorruptStateException corruption = Failures.findCause(failure, CorruptStateException.class);
+        CorruptStateException corruption = findCorruption(failure);
         if (corruption == null) {
             context.loop().halt("the state machine or its snapshot failed: " + failure, failure);
         } else {
             reportCorruption(corruption);
         }
+    }
+
+    private static @Nullable CorruptStateException findCorruption(Throwable failure) {
+        UnreadableDataException readFailure = Failures.findCause(failure, UnreadableDataException.class);
+        return readFailure == null
+                ? Failures.findCause(failure, CorruptStateException.class)
+                : new CorruptStateException(readFailure);
     }
 }

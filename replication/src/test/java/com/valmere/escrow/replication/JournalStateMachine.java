@@ -25,12 +25,14 @@ final class JournalStateMachine implements StateMachine<Integer> {
 
     final List<Long> ids = new ArrayList<>();
     private final Disk directory;
+    private final int maxFormatVersion;
     private final Observer observer;
     private DiskFile file;
     private long fileSizeBytes;
     private boolean isSnapshotOpen;
 
-    JournalStateMachine(Disk disk, Observer observer) throws IOException {
+    JournalStateMachine(Disk disk, int maxFormatVersion, Observer observer) throws IOException {
+        this.maxFormatVersion = maxFormatVersion;
         this.directory = disk.openDirectory(Replica.STATE_DIRECTORY);
         this.observer = observer;
     }
@@ -59,6 +61,11 @@ final class JournalStateMachine implements StateMachine<Integer> {
         fileSizeBytes += command.size();
         addId(command.asReadOnlyByteBuffer().getLong());
         return ids.size() - 1;
+    }
+
+    @Override
+    public int getMaxFormatVersion() {
+        return maxFormatVersion;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.valmere.escrow.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.simulator.LinkConditions;
@@ -62,6 +64,11 @@ class RandomFaultTest {
         group.awaitConvergence();
         group.commitCommands(1);
         group.awaitConvergence();
+        group.members.forEach(RandomFaultTest::assertNoForkWasReported);
+    }
+
+    private static void assertNoForkWasReported(Member member) {
+        assertThat(member.getDisk().listAllPaths()).noneMatch(path -> path.startsWith(PreservedDirectories.DIRECTORY));
     }
 
     private void runClient() {
@@ -119,6 +126,7 @@ class RandomFaultTest {
         if (damagedMember != null && !damagedMember.equals(member) && !damagedMember.isReady()) {
             return;
         }
+        assertNoForkWasReported(member);
         damagedMember = member;
         member.host.crash();
         SimulatedDisk disk = member.getDisk();

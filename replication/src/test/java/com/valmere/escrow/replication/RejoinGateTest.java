@@ -25,6 +25,8 @@ class RejoinGateTest {
         EMPTY_DIRECTORY,
         OLD_COPY,
         OLD_COPY_OVER_EXISTING_FILES,
+        /** As by {@code cp -a}, which leaves the marker file its change stamp. */
+        OLD_COPY_WITH_ORIGINAL_TIMES,
         FLIPPED_BIT_IN_LOG,
         DELETED_LOG
     }
@@ -203,12 +205,17 @@ class RejoinGateTest {
             case OLD_COPY -> member.host.replaceDisk(oldCopy);
             case OLD_COPY_OVER_EXISTING_FILES -> {
                 overwriteFiles(oldCopy, disk);
-                for (String name : List.of("raft-log", "snapshot", Replica.STATE_DIRECTORY)) {
-                    overwriteFiles(oldCopy.openDirectory(name), disk.openDirectory(name));
-                }
+                overwriteSubdirectories(oldCopy, disk);
             }
+            case OLD_COPY_WITH_ORIGINAL_TIMES -> overwriteSubdirectories(oldCopy, disk);
             case FLIPPED_BIT_IN_LOG -> disk.flipBit(member.findFile("raft-log", ".log"), 200 * Byte.SIZE);
             case DELETED_LOG -> Directories.deleteFiles(disk.openDirectory("raft-log"), _ -> true);
+        }
+    }
+
+    private static void overwriteSubdirectories(Disk source, Disk target) throws IOException {
+        for (String name : List.of("raft-log", "raft-progress", "snapshot", Replica.STATE_DIRECTORY)) {
+            overwriteFiles(source.openDirectory(name), target.openDirectory(name));
         }
     }
 

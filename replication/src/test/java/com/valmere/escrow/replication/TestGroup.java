@@ -2,6 +2,7 @@ package com.valmere.escrow.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -29,6 +30,8 @@ final class TestGroup {
         Replica<Integer> replica;
         JournalStateMachine stateMachine;
         UnaryOperator<NodeContext> contextDecorator = UnaryOperator.identity();
+        /** 0 is not encoded, so the member's messages lack the field, like those of an earlier release. */
+        int maxFormatVersion;
 
         Member(NodeId id) {
             host = simulator.getHost(id);
@@ -49,11 +52,22 @@ final class TestGroup {
         void start() {
             NodeContext context = contextDecorator.apply(host.start());
             try {
-                stateMachine = new JournalStateMachine(context.disk(), TestGroup.this::observeCommand);
+                stateMachine =
+                        new JournalStateMachine(context.disk(), maxFormatVersion, TestGroup.this::observeCommand);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
             replica = new RaftReplicaFactory(context, settings).startReplica(stateMachine);
+        }
+
+        /** Returns the commands of all the member's preserved directories. */
+        List<Long> readPreservedIds() throws IOException {
+            PreservedDirectories directories = new PreservedDirectories(getDisk());
+            List<Long> ids = new ArrayList<>();
+            for (String name : directories.listNames()) {
+                ids.addAll(replayIds(directories.openDirectory(name)));
+            }
+            return ids;
         }
 
         /** Returns the path of the first file in {@code directory} whose name ends with {@code suffix}. */
@@ -67,9 +81,11 @@ final class TestGroup {
 
     final Simulator simulator;
     final List<Member> members = new ArrayList<>();
+    final List<Long> acknowledgedIds = new ArrayList<>();
     private final RaftSettings settings;
     private final LongArrayList history = new LongArrayList();
     private long nextCommandId = 1;
+    private boolean areForksAllowed;
 
     /** Formats the disks, and starts nothing. */
     TestGroup(long seed, RaftSettings settings) {
@@ -90,6 +106,19 @@ final class TestGroup {
         group.members.forEach(Member::start);
         group.awaitConvergence();
         return group;
+    }
+
+    static List<Long> replayIds(Disk dataDirectory) throws IOException {
+        JournalStateMachine stateMachine = new JournalStateMachine(dataDirectory, 1, (_, _) -> {});
+        try (StoppedReplica replica = new StoppedReplica(dataDirectory)) {
+            replica.replayLog(stateMachine);
+        }
+        return stateMachine.ids;
+    }
+
+    /** Ends the check of one sequence. The test must then look for {@link #acknowledgedIds} itself. */
+    void allowForks() {
+        areForksAllowed = true;
     }
 
     Optional<Member> findLeader() {
@@ -117,7 +146,11 @@ final class TestGroup {
         return member.replica
                 .submit(JournalStateMachine.createCommand(id, sizeBytes))
                 .whenComplete((position, failure) -> {
-                    if (failure == null && history.getLong(position) != id) {
+                    if (failure != null) {
+                        return;
+                    }
+                    acknowledgedIds.add(id);
+                    if (!areForksAllowed && history.getLong(position) != id) {
                         failLater("command " + id + " got the result of position " + position);
                     }
                 });
@@ -139,8 +172,7 @@ final class TestGroup {
         List<Member> running =
                 members.stream().filter(member -> member.host.isRunning()).toList();
         simulator.runUntil(() -> findLeader().isPresent()
-                && running.stream()
-                        .allMatch(member -> member.isReady() && member.stateMachine.ids.size() == history.size()));
+                && running.stream().allMatch(member -> member.isReady() && hasEveryCommand(member)));
         try {
             for (Member member : running) {
                 assertThat(member.stateMachine.readFile())
@@ -158,7 +190,15 @@ final class TestGroup {
         });
     }
 
+    private boolean hasEveryCommand(Member member) {
+        List<Long> ids = member.stateMachine.ids;
+        return areForksAllowed ? ids.equals(findLeader().orElseThrow().stateMachine.ids) : ids.size() == history.size();
+    }
+
     private void observeCommand(int position, long id) {
+        if (areForksAllowed) {
+            return;
+        }
         if (position == history.size()) {
             history.add(id);
         } else if (history.getLong(position) != id) {

@@ -32,6 +32,6 @@ public interface Disk {
     /** Returns a value that survives writes and restarts, but that a copy of the file does not carry. */
     String getFileIdentity(String name) throws IOException;
 
-    /** Like {@link #getFileIdentity}, but also changes when the file is overwritten. No copy tool can preserve it. */
+    /** Like {@link #getFileIdentity}, but also changes with the modification time. Ownership and mode do not count. */
     String getChangeStamp(String name) throws IOException;
 }

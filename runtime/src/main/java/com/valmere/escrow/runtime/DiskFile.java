@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 public interface DiskFile extends Closeable {
     long getSize() throws IOException;
 
-    /** Fills {@code destination} from {@code offset}, or throws {@link java.io.EOFException}. */
+    /** Fills {@code destination} from {@code offset}, or throws {@link java.io.EOFException} or {@link UnreadableDataException}. */
     void read(long offset, ByteBuffer destination) throws IOException;
 
     /** Writes all of {@code source} at {@code offset}. */

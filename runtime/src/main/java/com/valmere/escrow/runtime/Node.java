@@ -8,7 +8,7 @@ public interface Node {
     /** Adds the node's API. The server itself adds /healthz, /readyz, /metrics and /openapi.yaml. */
     void registerRoutes(Routes routes);
 
-    /** Returns whether the node has caught up and may vote. Thread-safe. */
+    /** Returns whether the node has caught up, may vote, and is part of a quorum. Thread-safe. */
     boolean isReady();
 
     /** Hands leadership over, if the node has it. Called on the event loop, before the process exits. */

@@ -69,6 +69,11 @@ public final class SingleReplica<R> implements Replica<R> {
     }
 
     @Override
+    public boolean hasQuorum() {
+        return true;
+    }
+
+    @Override
     public int getGroupFormatVersion() {
         return stateMachine.getMaxFormatVersion();
     }

@@ -2,6 +2,8 @@ package com.valmere.escrow.simulator;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,9 +24,13 @@ final class FileContent {
     /** The synced version of each page that has changed since. */
     private final Int2ObjectMap<byte[]> durablePages = new Int2ObjectAVLTreeMap<>();
 
+    /** The pages that a failed sync has marked clean, so that no sync writes them until they change again. */
+    private final IntSet skippedPageIndexes = new IntOpenHashSet();
+
     private long sizeBytes;
     private long durableSizeBytes;
     private long writeCount;
+    private long unreadableOffset = -1;
 
     FileContent(String identity) {
         this.identity = identity;
@@ -45,6 +51,7 @@ final class FileContent {
     FileContent copy(String newIdentity) {
         FileContent copy = new FileContent(newIdentity);
         copy.pages.addAll(pages);
+        copy.writeCount = writeCount;
         copy.sizeBytes = sizeBytes;
         copy.durableSizeBytes = sizeBytes;
         return copy;
@@ -80,8 +87,20 @@ final class FileContent {
     }
 
     void sync() {
-        durablePages.clear();
+        durablePages.keySet().retainAll(skippedPageIndexes);
         durableSizeBytes = sizeBytes;
+    }
+
+    void failSync() {
+        skippedPageIndexes.addAll(durablePages.keySet());
+    }
+
+    void makeUnreadable(long offset) {
+        unreadableOffset = offset;
+    }
+
+    boolean isReadable(long offset, int lengthBytes) {
+        return unreadableOffset < offset || unreadableOffset >= offset + lengthBytes;
     }
 
     /** Keeps no unsynced sector, all of them, or a random subset; and the old size, the new one, or one between. */
@@ -103,6 +122,7 @@ final class FileContent {
                 random.nextLong(Math.min(sizeBytes, durableSizeBytes), Math.max(sizeBytes, durableSizeBytes) + 1);
         };
         clearFrom(sizeBytes);
+        skippedPageIndexes.clear();
         sync();
     }
 
@@ -127,6 +147,7 @@ final class FileContent {
     }
 
     private void replacePage(int pageIndex, byte[] page) {
+        skippedPageIndexes.remove(pageIndex);
         durablePages.putIfAbsent(pageIndex, getPage(pageIndex));
         setPage(pageIndex, page);
     }

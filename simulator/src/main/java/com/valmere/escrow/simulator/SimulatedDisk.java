@@ -5,6 +5,7 @@ import com.valmere.escrow.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * An in-memory {@link Disk} that loses whatever the contract allows it to lose. It also works without a {@link
@@ -100,10 +101,30 @@ public final class SimulatedDisk implements Disk {
         getContent(path).flipBit(bitOffset);
     }
 
+    /** Makes every read of the file that includes the byte at {@code offset} fail, even after it is written again. */
+    public void makeUnreadable(String path, long offset) throws NoSuchFileException {
+        getContent(path).makeUnreadable(offset);
+    }
+
+    /** Fails the next sync of a file. As on Linux, its unsynced pages stay readable, and later syncs skip them. */
+    public void failNextSync() {
+        volume.shouldFailNextSync = true;
+    }
+
     /** Returns a backup: a new disk with the same bytes, all durable, and new file identities. */
     public SimulatedDisk copy() {
+        return copyFiles((copy, _) -> copy.createIdentity());
+    }
+
+    /** Like {@link #copy}, but keeps file identities and change stamps, as the snapshot of a virtual machine does. */
+    public SimulatedDisk copyBlockDevice() {
+        return copyFiles((_, content) -> content.getIdentity());
+    }
+
+    private SimulatedDisk copyFiles(BiFunction<Volume, FileContent, String> identities) {
         Volume copy = new Volume(volume.random.nextLong());
-        volume.files.forEach((path, content) -> copy.addDurableFile(path, content.copy(copy.createIdentity())));
+        volume.files.forEach(
+                (path, content) -> copy.addDurableFile(path, content.copy(identities.apply(copy, content))));
         return new SimulatedDisk(copy, "");
     }
 

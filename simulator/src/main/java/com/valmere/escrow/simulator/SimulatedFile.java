@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulator;
 
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +29,9 @@ final class SimulatedFile implements DiskFile {
         if (offset + destination.remaining() > getSize()) {
             throw new EOFException(destination.remaining() + " bytes at " + offset + " exceed the size " + getSize());
         }
+        if (!content.isReadable(offset, destination.remaining())) {
+            throw new UnreadableDataException(content.getIdentity(), offset, createDeviceFailure());
+        }
         content.read(offset, destination);
     }
 
@@ -48,6 +52,11 @@ final class SimulatedFile implements DiskFile {
     public void sync() throws IOException {
         checkOpen();
         volume.beginChange(false);
+        if (volume.shouldFailNextSync) {
+            volume.shouldFailNextSync = false;
+            content.failSync();
+            throw createDeviceFailure();
+        }
         content.sync();
         volume.recordSync();
     }
@@ -55,6 +64,10 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void close() {
         isClosed = true;
+    }
+
+    private static IOException createDeviceFailure() {
+        return new IOException("Input/output error");
     }
 
     private void checkOpen() throws ClosedChannelException {

@@ -38,6 +38,7 @@ final class Volume {
 
     final SplittableRandom random;
     final NavigableMap<String, FileContent> files = new TreeMap<>();
+    boolean shouldFailNextSync;
 
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<Change> unsyncedChanges = new ArrayList<>();

@@ -147,7 +147,7 @@ public final class StoreNode implements Node {
 
     @Override
     public boolean isReady() {
-        return replica.isReady();
+        return replica.isReady() && replica.hasQuorum();
     }
 
     @Override
@@ -187,7 +187,7 @@ public final class StoreNode implements Node {
         if (stateMachine.hasState()) {
             linkResources.directory().discardIfOlderThan(getState().getSeed());
             linkResources.summarizer().discardSummaries();
-            uploader.getBlocks().discardBlocks(getBacklogStartPosition());
+            uploader.getBlocks().discardAllBlocks();
         }
     }
 

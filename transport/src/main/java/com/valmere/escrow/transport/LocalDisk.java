@@ -2,6 +2,7 @@ package com.valmere.escrow.transport;
 
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,8 +60,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        return new LocalFile(FileChannel.open(
-                directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        return new LocalFile(directory.resolve(name));
     }
 
     @Override
@@ -109,9 +109,13 @@ public final class LocalDisk implements Disk {
         return Files.getAttribute(file, "unix:ino") + (hasBirthTime ? "@" + attributes.creationTime() : "");
     }
 
+    /**
+     * Earlier releases recorded the inode's change time, which {@code chown} alters. A write sets both times to the same
+     * value, so their stamps remain valid.
+     */
     @Override
     public String getChangeStamp(String name) throws IOException {
-        return getFileIdentity(name) + "@" + Files.getAttribute(directory.resolve(name), "unix:ctime");
+        return getFileIdentity(name) + "@" + Files.getLastModifiedTime(directory.resolve(name));
     }
 
     /** Where the file system records no birth time, the JDK returns the modification time in its place. */
@@ -126,10 +130,13 @@ public final class LocalDisk implements Disk {
     }
 
     private final class LocalFile implements DiskFile {
+        private final Path path;
         private final FileChannel channel;
 
-        LocalFile(FileChannel channel) {
-            this.channel = channel;
+        LocalFile(Path path) throws IOException {
+            this.path = path;
+            this.channel = FileChannel.open(
+                    path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         }
 
         @Override
@@ -141,9 +148,9 @@ public final class LocalDisk implements Disk {
         public void read(long offset, ByteBuffer destination) throws IOException {
             long position = offset;
             while (destination.hasRemaining()) {
-                int sizeBytes = channel.read(sliceTransfer(destination), position);
+                int sizeBytes = readTransfer(sliceTransfer(destination), position);
                 if (sizeBytes < 0) {
-                    throw new EOFException("a file in " + directory + " ends before offset " + (position + 1));
+                    throw new EOFException(path + " ends before offset " + (position + 1));
                 }
                 destination.position(destination.position() + sizeBytes);
                 position += sizeBytes;
@@ -174,6 +181,15 @@ public final class LocalDisk implements Disk {
         @Override
         public void close() throws IOException {
             channel.close();
+        }
+
+        private int readTransfer(ByteBuffer destination, long position) throws IOException {
+            try {
+                return channel.read(destination, position);
+            } catch (IOException e) {
+                // The JDK has no exception type for EIO, and its message depends on the locale.
+                throw channel.isOpen() ? new UnreadableDataException(path.toString(), position, e) : e;
+            }
         }
 
         private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

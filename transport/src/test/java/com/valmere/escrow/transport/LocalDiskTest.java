@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,24 @@ class LocalDiskTest {
         Files.copy(file, root.resolve("backup"), StandardCopyOption.COPY_ATTRIBUTES);
         disk.move("backup", disk, "marker");
         assertThat(disk.getFileIdentity("marker")).isNotEqualTo(identity);
+    }
+
+    @Test
+    void keepsTheChangeStampOfAnEarlierReleaseThroughMetadataChangesButNotThroughAWrite() throws IOException {
+        Disk disk = LocalDisk.open(root);
+        Path file = Files.writeString(root.resolve("marker"), "first");
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+        String earlierStamp = disk.getFileIdentity("marker") + "@" + changeTime;
+
+        Files.createLink(root.resolve("link"), file);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        do {
+            Files.setOwner(file, Files.getOwner(file));
+        } while (changeTime.equals(Files.getAttribute(file, "unix:ctime")));
+        assertThat(disk.getChangeStamp("marker")).isEqualTo(earlierStamp);
+
+        Files.writeString(file, "first");
+        assertThat(disk.getChangeStamp("marker")).isNotEqualTo(earlierStamp);
     }
 
     /** Like NFS and older formats of ext4 and XFS, ramfs records no birth time. */

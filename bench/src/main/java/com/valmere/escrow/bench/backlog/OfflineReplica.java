@@ -5,6 +5,7 @@ import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.StoppedReplica;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.replication.snapshot.SnapshotWriter;
@@ -23,6 +24,7 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -41,6 +43,7 @@ final class OfflineReplica implements Closeable {
     private static final int SKIPPED_ENTRY_COUNT = 1_000;
 
     private final NodeContext context;
+    private final StoppedReplica replica;
     private final RaftLog log;
     private final SnapshotStore snapshots;
     private final StoreStateMachine stateMachine;
@@ -67,8 +70,9 @@ final class OfflineReplica implements Closeable {
 
     OfflineReplica(NodeContext context) throws IOException {
         this.context = context;
-        log = RaftLog.open(context.disk(), 0);
-        snapshots = new SnapshotStore(context.disk());
+        replica = new StoppedReplica(context.disk());
+        log = replica.getLog();
+        snapshots = replica.getSnapshots();
         directory = new DirectoryReplica(context);
         stateMachine = new StoreStateMachine(
                 context.id().group(),
@@ -80,13 +84,7 @@ final class OfflineReplica implements Closeable {
         baseCommand = StoreCommand.parseFrom(
                 log.readEntry(baseIndex).getCommandsList().getLast());
 
-        long snapshotIndex = snapshots.loadManifest().getIndex();
-        snapshots.restoreState(stateMachine);
-        for (long index = snapshotIndex + 1; index <= baseIndex; index++) {
-            for (ByteString command : log.readEntry(index).getCommandsList()) {
-                stateMachine.apply(index, command);
-            }
-        }
+        replica.replayLog(stateMachine, baseIndex);
         for (int shard = 1; shard <= context.shardCount(); shard++) {
             if (getState().getSession(shard).isLive()) {
                 throw new CommandException(context.id() + " is not partitioned from shard " + shard);
@@ -125,14 +123,14 @@ final class OfflineReplica implements Closeable {
         log.setTermAndVote(term, 0);
         log.flush();
         return new SnapshotWriter(context, snapshots, stateMachine)
-                .writeSnapshot(baseIndex + SKIPPED_ENTRY_COUNT, term)
+                .writeSnapshot(baseIndex + SKIPPED_ENTRY_COUNT, term, List.of())
                 .thenApply(_ -> hashState());
     }
 
     @Override
     public void close() throws IOException {
         getState().getLog().closeLog();
-        log.close();
+        replica.close();
     }
 
     private long findBaseIndex() throws IOException {

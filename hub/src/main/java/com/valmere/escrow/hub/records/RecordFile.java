@@ -8,6 +8,7 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.io.EOFException;
@@ -149,7 +150,7 @@ public final class RecordFile {
         ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
         try {
             getFile().read(offset, bytes);
-        } catch (EOFException _) {
+        } catch (EOFException | UnreadableDataException _) {
             throw reportCorruption(offset);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + FILE_NAME + " at offset " + offset, e);

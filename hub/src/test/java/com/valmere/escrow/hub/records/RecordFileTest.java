@@ -61,6 +61,17 @@ class RecordFileTest {
     }
 
     @Test
+    void anUnreadableSectorIsReported() throws IOException {
+        file.put(copyFromUtf8("key"), copyFromUtf8("value"));
+        file.captureImage();
+
+        disk.makeUnreadable(RecordFile.FILE_NAME, 0);
+
+        assertThatThrownBy(() -> file.get(copyFromUtf8("key"))).isInstanceOf(CorruptStateException.class);
+        assertThat(corruptions).hasSize(1);
+    }
+
+    @Test
     void writesTheGoldenBytesOfVersion1() throws IOException {
         file.put(copyFromUtf8("key"), copyFromUtf8("value"));
         ByteBuffer bytes = ByteBuffer.allocate((int) file.captureImage().getSizeBytes());

@@ -1,5 +1,6 @@
 package com.valmere.escrow.replication.gate;
 
+import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.io.MessageFiles;
 import com.valmere.escrow.replication.wire.DiskSeal;
 import com.valmere.escrow.runtime.Disk;
@@ -7,17 +8,24 @@ import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of the {@link RejoinGate}. A data directory is sealed while its marker file, which is written once,
- * has the change stamp that the seal file records. No copy is sealed, not even one written over the existing files.
+ * has the change stamp that the seal file records, and its log has reached the record that its progress file names.
+ *
+ * <p>A copy over the existing files that keeps their times, as by {@code cp -a}, changes their metadata exactly as {@code
+ * chown} does. But it leaves the progress file, whose name no earlier copy holds.
  */
 public final class DiskSeals {
     private static final String SEAL_FILE = "raft-seal";
     private static final String MARKER_FILE = "raft-marker";
+    private static final String PROGRESS_DIRECTORY = "raft-progress";
 
     private final Disk disk;
+    private final Disk progressDirectory;
     private final NodeId id;
+    private @Nullable String progressFileName;
 
     /** Throws if the directory belongs to another node. */
     public DiskSeals(Disk disk, NodeId id) throws IOException {
@@ -27,35 +35,59 @@ public final class DiskSeals {
         if (seal != null && !seal.getNodeId().equals(id.toString())) {
             throw new IOException("the data directory belongs to " + seal.getNodeId() + ", not to " + id);
         }
+        this.progressDirectory = disk.openDirectory(PROGRESS_DIRECTORY);
     }
 
     public static boolean isFormatted(Disk disk) {
         return disk.exists(SEAL_FILE);
     }
 
-    public void createSeal() throws IOException {
-        disk.delete(MARKER_FILE);
-        try (DiskFile marker = disk.openFile(MARKER_FILE)) {
-            // With content, the file is rewritten by every copy tool, and its metadata is synced.
-            marker.write(0, ByteBuffer.wrap(new byte[] {'\n'}));
-            marker.sync();
+    /** Seals a directory whose log is durable up to {@code recordNumber}. A sealed one changes its role atomically. */
+    public void writeSeal(DiskSeal.Role role, long recordNumber) throws IOException {
+        recordProgress(recordNumber);
+        progressDirectory.syncDirectory();
+        if (!disk.exists(MARKER_FILE)) {
+            try (DiskFile marker = disk.openFile(MARKER_FILE)) {
+                // With content, the file is rewritten by every copy tool, and its metadata is synced.
+                marker.write(0, ByteBuffer.wrap(new byte[] {'\n'}));
+                marker.sync();
+            }
         }
         DiskSeal seal = DiskSeal.newBuilder()
                 .setNodeId(id.toString())
                 .setMarkerStamp(disk.getChangeStamp(MARKER_FILE))
+                .setRole(role)
                 .build();
         MessageFiles.writeMessage(disk, SEAL_FILE, seal);
     }
 
-    boolean isSealed() throws IOException {
-        DiskSeal seal = MessageFiles.readMessage(disk, SEAL_FILE, DiskSeal.parser());
-        return seal != null
-                && disk.exists(MARKER_FILE)
-                && seal.getMarkerStamp().equals(disk.getChangeStamp(MARKER_FILE));
-    }
-
-    void breakSeal() throws IOException {
+    public void breakSeal() throws IOException {
         disk.delete(MARKER_FILE);
         disk.syncDirectory();
+    }
+
+    /** Returns null unless the directory, whose log ends at {@code recordNumber}, is sealed. */
+    DiskSeal.@Nullable Role findSealedRole(long recordNumber) throws IOException {
+        DiskSeal seal = MessageFiles.readMessage(disk, SEAL_FILE, DiskSeal.parser());
+        if (seal == null
+                || !disk.exists(MARKER_FILE)
+                || !seal.getMarkerStamp().equals(disk.getChangeStamp(MARKER_FILE))) {
+            return null;
+        }
+        boolean hasLostRecords = progressDirectory.listFiles().stream()
+                .anyMatch(name -> name.matches("\\d{1,18}") && Long.parseLong(name) > recordNumber);
+        return hasLostRecords ? null : seal.getRole();
+    }
+
+    /** Names the progress file after the durable {@code recordNumber}. It is a lower bound, so it needs no sync. */
+    void recordProgress(long recordNumber) throws IOException {
+        String name = Long.toString(recordNumber);
+        if (progressFileName == null) {
+            progressDirectory.openFile(name).close();
+            Directories.deleteFiles(progressDirectory, otherName -> !otherName.equals(name));
+        } else if (!progressFileName.equals(name)) {
+            progressDirectory.move(progressFileName, progressDirectory, name);
+        }
+        progressFileName = name;
     }
 }

@@ -1,9 +1,11 @@
 package com.valmere.escrow.replication.gate;
 
+import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.wire.DiskSeal;
 import com.valmere.escrow.replication.wire.PeerStatus;
 import com.valmere.escrow.replication.wire.PeerStatusRequest;
 import com.valmere.escrow.runtime.Channel;
@@ -23,11 +25,16 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * (start)     -> OPEN         the directory is sealed, and the log is intact and no copy
+ * (start)     -> REFILLING    the same, and the node was refilling
  * (start)     -> CLOSED       otherwise
- * OPEN        -> CLOSED       a peer has witnessed a log record that this disk lacks
+ * (any)       -> CLOSED       a peer has witnessed a log record that this disk lacks
  * CLOSED      -> CATCHING_UP  both peers are intact and have told their terms, of which the node adopts the higher
  * CLOSED      -> OPEN         the directories are formatted, and no member has ever begun a term
+ * CLOSED      -> OPEN         both peers are refilling, so they have chosen this node's history
  * CATCHING_UP -> OPEN         the node has committed every entry that the leader had when it was asked
+ * OPEN        -> REFILLING    the node's branch of a fork has lost, and is preserved
+ * CLOSED      -> REFILLING    an operator has made a peer the group's source; also from CATCHING_UP
+ * REFILLING   -> OPEN         as from CATCHING_UP
  * </pre>
  *
  * <p>Both peers must answer because either may lead a term that the other has not heard of, by this node's lost vote.
@@ -40,6 +47,8 @@ public final class RejoinGate {
         CLOSED,
         /** The node accepts entries, but neither votes, campaigns nor answers. */
         CATCHING_UP,
+        /** Like CATCHING_UP, but the node votes, because the one node with the chosen history needs a quorum. */
+        REFILLING,
         OPEN
     }
 
@@ -54,11 +63,14 @@ public final class RejoinGate {
     private final RaftSettings settings;
     private final Owner owner;
     private final DiskSeals seals;
+    private final PreservedDirectories preservedDirectories;
     private final RaftLog log;
+    private final ProgressRecorder progressRecorder;
     private final Rpc<PeerStatusRequest, PeerStatus> rpc;
     private final Map<NodeId, PeerStatus> peerStatuses = new LinkedHashMap<>();
     private State state = State.OPEN;
     private boolean isLogLost;
+    private boolean isSource;
     private int pollingGeneration;
     private PeerStatus catchUpTarget = PeerStatus.getDefaultInstance();
 
@@ -68,12 +80,19 @@ public final class RejoinGate {
         this.settings = settings;
         this.owner = owner;
         this.seals = new DiskSeals(context.disk(), context.id());
+        this.preservedDirectories = new PreservedDirectories(context.disk());
+        preservedDirectories.completePendingMove();
         this.log = openLog(context, settings, seals);
+        this.progressRecorder = new ProgressRecorder(context.loop(), log, seals);
         this.rpc = new Rpc<>(context, Channel.REJOIN, PeerStatusRequest.parser(), PeerStatus.parser());
         rpc.serve(this::serveStatus);
         isLogLost = log.getRecordNumber() == 0;
-        if (!log.isOriginal() || !seals.isSealed()) {
+        DiskSeal.Role role = log.isOriginal() ? seals.findSealedRole(log.getRecordNumber()) : null;
+        isSource = role == DiskSeal.Role.ROLE_SOURCE;
+        if (role == null) {
             close(isLogLost ? "it has no log" : "its data directory is a copy, or was catching up");
+        } else if (role == DiskSeal.Role.ROLE_REFILLING) {
+            startCatchUp(State.REFILLING);
         }
     }
 
@@ -85,6 +104,33 @@ public final class RejoinGate {
         return state;
     }
 
+    public PreservedDirectories getPreservedDirectories() {
+        return preservedDirectories;
+    }
+
+    /** Ends this node's role as the source: a peer has caught up, so this disk is no longer the only one. */
+    public void handleIntactPeer() throws IOException {
+        if (isSource) {
+            isSource = false;
+            writeSeal(DiskSeal.Role.ROLE_MEMBER);
+        }
+    }
+
+    /** Moves the node's history to a preserved directory, and empties the log. No file may have a running write. */
+    public void preserveHistory() throws IOException {
+        log.flush();
+        seals.breakSeal();
+        preservedDirectories.preserveData(context.loop().getWallTimeMs());
+        // They would close the gate of the peer that was rolled back, although its branch has won.
+        log.forgetWitnessedNumbers();
+        log.recreateFiles(context.disk());
+        if (state == State.OPEN || state == State.REFILLING) {
+            startRefill();
+        } else {
+            startCatchUp(state);
+        }
+    }
+
     /** Compares the record number that {@code peer} remembers of this node with the disk. */
     public void checkWitnessedNumber(NodeId peer, long witnessedNumber) throws IOException {
         if (state != State.CLOSED && witnessedNumber > log.getRecordNumber()) {
@@ -93,9 +139,10 @@ public final class RejoinGate {
         }
     }
 
-    /** Opens the gate if the log has caught up. */
+    /** Records the log's progress, and opens the gate if the log has caught up. */
     public void checkProgress() throws IOException {
-        if (state == State.CATCHING_UP && hasTarget() && log.getCommitIndex() >= catchUpTarget.getLastIndex()) {
+        progressRecorder.recordProgress();
+        if (isCatchingUp() && hasTarget() && log.getCommitIndex() >= catchUpTarget.getLastIndex()) {
             open();
         }
     }
@@ -107,7 +154,7 @@ public final class RejoinGate {
         } catch (CorruptLogException e) {
             LOGGER.error("{} quarantines its log: {}", context.id(), e.getMessage());
             seals.breakSeal();
-            RaftLog.quarantineFiles(context.disk());
+            RaftLog.quarantineFiles(context.disk(), context.loop().getWallTimeMs());
             return RaftLog.open(context.disk(), maxCacheBytes);
         }
     }
@@ -127,6 +174,8 @@ public final class RejoinGate {
                 .setDisk(state == State.OPEN ? PeerStatus.Disk.DISK_INTACT : untrustedDisk)
                 .setTerm(log.getTerm())
                 .setIsLeader(owner.isLeader())
+                .setIsSource(isSource)
+                .setIsRefilling(state == State.REFILLING)
                 .setLastIndex(log.getLastIndex())
                 .setWitnessedNumber(log.getWitnessedNumber(peer))
                 .build();
@@ -135,13 +184,20 @@ public final class RejoinGate {
     private void close(String reason) throws IOException {
         LOGGER.warn("{} neither votes nor answers until it has caught up from both peers: {}", context.id(), reason);
         seals.breakSeal();
-        state = State.CLOSED;
+        isSource = false;
         peerStatuses.clear();
-        catchUpTarget = PeerStatus.getDefaultInstance();
-        restartPolling();
+        startCatchUp(State.CLOSED);
     }
 
-    private void restartPolling() {
+    private void startRefill() throws IOException {
+        writeSeal(DiskSeal.Role.ROLE_REFILLING);
+        startCatchUp(State.REFILLING);
+    }
+
+    /** Enters {@code newState}, and polls the peers for a new target. */
+    private void startCatchUp(State newState) {
+        state = newState;
+        catchUpTarget = PeerStatus.getDefaultInstance();
         pollingGeneration++;
         for (NodeId peer : context.id().getGroupMembers()) {
             if (!peer.equals(context.id())) {
@@ -167,13 +223,20 @@ public final class RejoinGate {
     }
 
     private void handleStatus(NodeId peer, PeerStatus status) throws IOException {
-        if (state == State.CLOSED) {
+        if (status.getIsSource() && (state == State.CLOSED || state == State.CATCHING_UP)) {
+            LOGGER.warn("{} refills from {}, which an operator has made the source of its group", context.id(), peer);
+            if (state == State.CLOSED) {
+                adoptTerm(Math.max(log.getTerm(), status.getTerm()), status.getWitnessedNumber());
+            }
+            startRefill();
+            owner.handleGateChange();
+        } else if (state == State.CLOSED) {
             peerStatuses.put(peer, status);
             if (peerStatuses.size() == NodeId.REPLICA_COUNT - 1) {
                 leaveClosedState();
             }
         }
-        if (state == State.CATCHING_UP && status.getIsLeader() && status.getTerm() > catchUpTarget.getTerm()) {
+        if (isCatchingUp() && status.getIsLeader() && status.getTerm() > catchUpTarget.getTerm()) {
             catchUpTarget = status;
             checkProgress();
         }
@@ -193,14 +256,29 @@ public final class RejoinGate {
         if (highestTerm == 0 && !isAnyLogLost) {
             log.skipRecordNumbers(witnessedNumber);
             open();
+        } else if (!isLogLost && peerStatuses.values().stream().allMatch(PeerStatus::getIsRefilling)) {
+            adoptTerm(highestTerm, witnessedNumber);
+            open();
         } else if (arePeersIntact) {
-            // The node may have voted in that term. A vote for itself rules out a second one.
-            log.setTermAndVote(highestTerm, context.id().replica());
-            log.skipRecordNumbers(witnessedNumber);
-            state = State.CATCHING_UP;
-            restartPolling();
+            adoptTerm(highestTerm, witnessedNumber);
+            startCatchUp(State.CATCHING_UP);
             owner.handleGateChange();
         }
+    }
+
+    private void adoptTerm(int term, long witnessedNumber) throws IOException {
+        // The node may have voted in that term. A vote for itself rules out a second one.
+        log.setTermAndVote(term, context.id().replica());
+        log.skipRecordNumbers(witnessedNumber);
+    }
+
+    private boolean isCatchingUp() {
+        return state == State.CATCHING_UP || state == State.REFILLING;
+    }
+
+    private void writeSeal(DiskSeal.Role role) throws IOException {
+        log.flush();
+        seals.writeSeal(role, log.getRecordNumber());
     }
 
     /** A deposed leader's log says nothing about what its successor commits. */
@@ -209,9 +287,7 @@ public final class RejoinGate {
     }
 
     private void open() throws IOException {
-        log.flush();
-        seals.createSeal();
-        RaftLog.deleteQuarantinedFiles(context.disk());
+        writeSeal(DiskSeal.Role.ROLE_MEMBER);
         state = State.OPEN;
         isLogLost = false;
         LOGGER.info("{} has caught up to index {} and may vote", context.id(), log.getCommitIndex());

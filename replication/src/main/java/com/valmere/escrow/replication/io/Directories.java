@@ -1,6 +1,7 @@
 package com.valmere.escrow.replication.io;
 
 import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
 import java.io.IOException;
 import java.util.function.Predicate;
 
@@ -15,6 +16,16 @@ public final class Directories {
         }
         target.syncDirectory();
         source.syncDirectory();
+    }
+
+    public static void deleteEmptyFiles(Disk directory) throws IOException {
+        for (String name : directory.listFiles()) {
+            try (DiskFile file = directory.openFile(name)) {
+                if (file.getSize() == 0) {
+                    directory.delete(name);
+                }
+            }
+        }
     }
 
     public static void deleteFiles(Disk directory, Predicate<String> isObsolete) throws IOException {

@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class MessageFiles {
         DiskFiles.replaceFile(directory, name, name + ".tmp", file -> file.write(0, buffer));
     }
 
-    /** Returns null if the file is absent or damaged. */
+    /** Returns null if the file is absent, damaged or unreadable. */
     public static <M> @Nullable M readMessage(Disk directory, String name, Parser<M> parser) throws IOException {
         if (!directory.exists(name)) {
             return null;
@@ -33,6 +34,8 @@ public final class MessageFiles {
         byte[] bytes;
         try (DiskFile file = directory.openFile(name)) {
             bytes = DiskFiles.readAllBytes(file);
+        } catch (UnreadableDataException _) {
+            return null;
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_SIZE_BYTES || buffer.getInt() != computeChecksum(bytes)) {

@@ -1,8 +1,10 @@
 package com.valmere.escrow.replication.log;
 
+import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.wire.Entry;
 import com.valmere.escrow.replication.wire.LogRecord;
+import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * bytes per entry and a bounded cache of the newest entries; older ones are read from the disk.
  */
 public final class RaftLog implements Closeable {
-    private static final String DIRECTORY = "raft-log";
+    public static final String DIRECTORY = "raft-log";
+
     private static final String QUARANTINE_DIRECTORY = "raft-log-corrupt";
     /** Exceeds the number of records that a lost disk can have written unheard. */
     private static final long RECORD_NUMBER_GAP = 1L << 24;
@@ -30,7 +33,7 @@ public final class RaftLog implements Closeable {
     /** Few enough that an entry leaves the cache before the garbage collector promotes it. */
     private static final int MAX_CACHED_ENTRY_COUNT = 64;
 
-    private final SegmentChain segments;
+    private final Lineage lineage = new Lineage();
     private final long maxCacheBytes;
     private final IntArrayList terms = new IntArrayList();
     private final IntArrayList sizes = new IntArrayList();
@@ -39,12 +42,14 @@ public final class RaftLog implements Closeable {
 
     private final Long2ObjectOpenHashMap<Entry> cache = new Long2ObjectOpenHashMap<>();
     private final long[] witnessedNumbers = new long[NodeId.REPLICA_COUNT];
+    private SegmentChain segments;
     private long cacheBytes;
     private long baseIndex;
     private int baseTerm;
     private int term;
     private int votedFor;
     private long commitIndex;
+    private long flushedCommitIndex;
     private long recordNumber;
     private boolean isDirty;
     private boolean isOriginal;
@@ -70,13 +75,10 @@ public final class RaftLog implements Closeable {
         return log;
     }
 
-    /** Quarantines a corrupt log. It is kept, in case no peer turns out to have its entries. */
-    public static void quarantineFiles(Disk disk) throws IOException {
-        Directories.moveFiles(disk.openDirectory(DIRECTORY), disk.openDirectory(QUARANTINE_DIRECTORY));
-    }
-
-    public static void deleteQuarantinedFiles(Disk disk) throws IOException {
-        Directories.deleteFiles(disk.openDirectory(QUARANTINE_DIRECTORY), _ -> true);
+    /** Quarantines a corrupt log. It is never deleted, because nothing can verify that the group has all its entries. */
+    public static void quarantineFiles(Disk disk, long wallTimeMs) throws IOException {
+        Disk target = disk.openDirectory(QUARANTINE_DIRECTORY).openDirectory(Long.toString(wallTimeMs));
+        Directories.moveFiles(disk.openDirectory(DIRECTORY), target);
     }
 
     /** Returns whether the log was neither empty nor a copy when it was opened. */
@@ -106,6 +108,14 @@ public final class RaftLog implements Closeable {
     /** Needs no flush of its own: the durable value is only a lower bound that saves waiting for a leader. */
     public void advanceCommitIndex(long index) {
         commitIndex = Math.max(commitIndex, index);
+    }
+
+    public boolean hasUnflushedCommitIndex() {
+        return commitIndex > flushedCommitIndex;
+    }
+
+    public Lineage getLineage() {
+        return lineage;
     }
 
     /** Returns the index before the first entry. Its term is known. */
@@ -164,6 +174,31 @@ public final class RaftLog implements Closeable {
         baseIndex = index;
         baseTerm = entryTerm;
         commitIndex = index;
+        lineage.resetTo(index, entryTerm);
+    }
+
+    /** Makes the log continue the snapshot. Throws {@link CorruptStateException} if entries between them are missing. */
+    public void alignWithSnapshot(SnapshotManifest manifest) {
+        if (manifest.getIndex() < baseIndex) {
+            throw new CorruptStateException("the log starts after index " + baseIndex
+                    + ", but the snapshot ends at index " + manifest.getIndex());
+        }
+        if (containsEntry(manifest.getIndex(), manifest.getTerm())) {
+            advanceCommitIndex(manifest.getIndex());
+        } else {
+            resetTo(manifest.getIndex(), manifest.getTerm());
+        }
+        lineage.restoreRangesThrough(manifest.getIndex(), manifest.getLineageList());
+    }
+
+    /** Continues without entries, after the files have been moved away. Keeps the term, the vote and the record number. */
+    public void recreateFiles(Disk disk) throws IOException {
+        segments.close();
+        segments = new SegmentChain(disk.openDirectory(DIRECTORY));
+        segments.recoverRecords(this::replayRecord);
+        resetTo(0, 0);
+        lastReadLocation = 0;
+        flush();
     }
 
     /** Removes the entries up to {@code index}, which a durable snapshot covers. */
@@ -180,6 +215,7 @@ public final class RaftLog implements Closeable {
         }
         baseTerm = terms.getInt(count - 1);
         baseIndex += count;
+        lineage.compactThrough(baseIndex);
         terms.removeElements(0, count);
         sizes.removeElements(0, count);
         locations.removeElements(0, count);
@@ -221,6 +257,7 @@ public final class RaftLog implements Closeable {
         runningWrite = write;
         addLocations(write.getLocation());
         isDirty = false;
+        flushedCommitIndex = commitIndex;
         unflushedBytes = 0;
         return write;
     }
@@ -242,6 +279,10 @@ public final class RaftLog implements Closeable {
     /** Starts the background creation and deletion of files, if any is due. */
     public void runMaintenance(EventLoop loop, int segmentSizeBytes) {
         segments.runMaintenance(loop, segmentSizeBytes);
+    }
+
+    public boolean isMaintenanceRunning() {
+        return segments.isMaintenanceRunning();
     }
 
     /** Returns the number of the last durable record. */
@@ -287,12 +328,14 @@ public final class RaftLog implements Closeable {
         term = record.getTerm();
         votedFor = record.getVotedFor();
         commitIndex = record.getCommitIndex();
+        flushedCommitIndex = commitIndex;
         Arrays.setAll(witnessedNumbers, record::getWitnessedNumbers);
     }
 
     private void addToIndex(Entry entry) {
         terms.add(entry.getTerm());
         sizes.add(entry.getSerializedSize());
+        lineage.addEntry(getLastIndex(), entry.getTerm(), entry.getRangeId());
     }
 
     private void addLocations(long location) {
@@ -306,6 +349,7 @@ public final class RaftLog implements Closeable {
             evictEntry(removedIndex);
         }
         int count = (int) (index - baseIndex);
+        lineage.truncateAfter(index);
         terms.size(count);
         sizes.size(count);
         locations.size(Math.min(count, locations.size()));

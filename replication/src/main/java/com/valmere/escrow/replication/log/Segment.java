@@ -7,6 +7,7 @@ import com.valmere.escrow.replication.wire.LogRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -66,11 +67,13 @@ final class Segment implements Closeable {
 
     /** Visits every record, and erases a torn tail. */
     void recoverRecords(RecordVisitor visitor) throws IOException {
-        byte[] bytes = DiskFiles.readAllBytes(file);
+        byte[] bytes = readBytes(0, Math.toIntExact(file.getSize()));
         parseHeader(bytes);
+        int lastFrameOffset = endOffset;
         while (!isSealed && Frames.isValid(bytes, endOffset)) {
             visitor.visitRecord(this, endOffset, LogRecord.parseFrom(Frames.getPayload(bytes, endOffset)));
             isSealed = Frames.isFinal(bytes, endOffset);
+            lastFrameOffset = endOffset;
             endOffset += Frames.getFrameSize(bytes, endOffset);
         }
         if (!isSealed && !Frames.isZero(bytes, endOffset, bytes.length)) {
@@ -79,7 +82,9 @@ final class Segment implements Closeable {
             }
             eraseTail(bytes);
         }
-        // After a crash of the process, the last record may be readable without being durable.
+        // After a crash of the process, the last record may be readable without being durable. A failed fsync has also
+        // marked its pages clean, so that another fsync would skip them unless they are written again.
+        file.write(lastFrameOffset, ByteBuffer.wrap(bytes, lastFrameOffset, endOffset - lastFrameOffset));
         file.sync();
     }
 
@@ -164,6 +169,8 @@ final class Segment implements Closeable {
             file.read(offset, buffer);
         } catch (EOFException e) {
             throw createCorruptionException(offset);
+        } catch (UnreadableDataException e) {
+            throw new CorruptLogException("log segment " + formatName(number) + " is unreadable: " + e.getMessage());
         }
         return buffer.array();
     }

@@ -94,6 +94,10 @@ final class SegmentChain implements Closeable {
         }
     }
 
+    boolean isMaintenanceRunning() {
+        return isMaintenanceRunning;
+    }
+
     @Override
     public void close() throws IOException {
         for (Segment segment : segments) {

@@ -107,10 +107,15 @@ final class AppendSender {
         }
     }
 
-    void handleDisconnect(NodeId peer) {
-        followers.stream()
-                .filter(follower -> follower.id.equals(peer))
-                .forEach(follower -> follower.lastResponseTimeMs = Long.MIN_VALUE);
+    /** Returns whether {@code peer} is a follower that has responded since its last disconnect. */
+    boolean handleDisconnect(NodeId peer) {
+        for (Follower follower : followers) {
+            if (follower.id.equals(peer) && follower.lastResponseTimeMs != Long.MIN_VALUE) {
+                follower.lastResponseTimeMs = Long.MIN_VALUE;
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Tells {@code recipient} the commit index now. */
@@ -198,6 +203,7 @@ final class AppendSender {
         follower.nextHeartbeatTimeMs = loop.getMonotonicTimeMs() + settings.heartbeatIntervalMs();
         append.setPreviousIndex(Math.max(previousIndex, getFirstPreviousIndex()))
                 .setPreviousTerm(log.getEntryTerm(append.getPreviousIndex()))
+                .addAllLineage(log.getLineage().getRangesFrom(append.getPreviousIndex()))
                 .setIsLogStart(previousIndex < getFirstPreviousIndex())
                 .setCommitIndex(follower.sentCommitIndex)
                 .setQuerySequence(follower.sentQuerySequence);

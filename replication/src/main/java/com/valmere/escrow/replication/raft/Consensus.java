@@ -3,6 +3,7 @@ package com.valmere.escrow.replication.raft;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.replication.log.Lineage;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.wire.Append;
 import com.valmere.escrow.replication.wire.Entry;
@@ -48,9 +49,11 @@ public final class Consensus {
 
     private static final int SLOW_SYNC_FACTOR = 4;
 
-    /** The replica that runs the consensus. Only its first two methods are called from inside MicroRaft. */
+    /** The replica that runs the consensus. Only its queries are called from inside MicroRaft. */
     public interface Owner {
         boolean mayVote();
+
+        boolean mayCampaign();
 
         int getMaxFormatVersion();
 
@@ -73,6 +76,7 @@ public final class Consensus {
     private final LeaderFlusher leaderFlusher;
     private final FailureDetector failureDetector;
     private long leaderCommitIndex;
+    private boolean isNewRangeDue;
     private long nextResponseTimeMs = Long.MIN_VALUE;
 
     public Consensus(
@@ -99,7 +103,7 @@ public final class Consensus {
                         .build())
                 .setRestoredState(logAdapter.createRestoredState(MessageCodec.MODELS))
                 .setStore(logAdapter)
-                .setStateMachine(new EmptyStateMachine(log))
+                .setStateMachine(new EmptyStateMachine(log, this::createRangeId))
                 .setTransport(new Outbox())
                 .setExecutor(executor)
                 .setClock(clock)
@@ -133,7 +137,7 @@ public final class Consensus {
     public boolean isCurrent() {
         long commitIndex = log.getCommitIndex();
         return getLeader() != null
-                && commitIndex >= leaderCommitIndex
+                && (isElected() || commitIndex >= leaderCommitIndex)
                 && log.getEntryTerm(commitIndex) == log.getTerm();
     }
 
@@ -148,6 +152,10 @@ public final class Consensus {
 
     /** Appends {@code entry} to the leader's log, and sends it. */
     public void appendEntry(Entry entry) throws IOException {
+        if (isNewRangeDue) {
+            isNewRangeDue = false;
+            entry = entry.toBuilder().setRangeId(createRangeId()).build();
+        }
         node.replicate(new LogAdapter.Operation(entry)).exceptionally(failure -> {
             if (isElected()) {
                 context.loop().halt("MicroRaft refused its leader's entry", failure);
@@ -199,7 +207,8 @@ public final class Consensus {
 
     public void handleDisconnect(NodeId peer) {
         failureDetector.handleDisconnect(peer);
-        appendSender.handleDisconnect(peer);
+        // A leader that resumes from a snapshot of its memory keeps its term, but not its connections.
+        isNewRangeDue |= appendSender.handleDisconnect(peer);
     }
 
     public void handleEnvelope(NodeId sender, RaftEnvelope envelope) throws InvalidProtocolBufferException {
@@ -207,14 +216,19 @@ public final class Consensus {
             throw new InvalidProtocolBufferException("unsupported Raft message version " + envelope.getVersion());
         }
         RaftMessage message = MessageCodec.decodeMessage(sender, envelope);
-        if (isReplicationMessage(envelope) || owner.mayVote()) {
+        if (isElected()
+                && envelope.getTerm() == log.getTerm()
+                && envelope.getAppendAccepted().getMatchIndex() > log.getLastIndex()) {
+            // The follower holds another branch of a fork, and runs a release that does not detect that.
+            return;
+        }
+        if (isReplicationMessage(envelope) || (isVoteRequest(envelope) ? owner.mayVote() : owner.mayCampaign())) {
             executor.runTask(() -> handleMessage(sender, envelope, message));
         }
     }
 
     private void handleMessage(NodeId sender, RaftEnvelope envelope, RaftMessage message) {
-        boolean isCampaign = envelope.hasPreVoteRequest() || envelope.hasVoteRequest();
-        boolean isLeaderSuspected = isCampaign && !isElected() && failureDetector.isLeaderSuspected();
+        boolean isLeaderSuspected = isVoteRequest(envelope) && !isElected() && failureDetector.isLeaderSuspected();
         if (isLeaderSuspected) {
             clock.skipLeaderTimeout();
         }
@@ -280,7 +294,7 @@ public final class Consensus {
             case AppendEntriesSuccessResponse response when isRedundant(response) -> {}
             default -> {
                 logAdapter.flush();
-                sendEnvelope(recipient, MessageCodec.encodeMessage(message, log.getCommitIndex()));
+                sendEnvelope(recipient, MessageCodec.encodeMessage(message, log));
             }
         }
     }
@@ -300,12 +314,20 @@ public final class Consensus {
                 .setRecordNumber(log.getRecordNumber())
                 .setWitnessedNumber(log.getWitnessedNumber(recipient))
                 .setSyncTimeMs((int) logAdapter.getMaxSyncTimeMs())
-                .setIsRejoining(!owner.mayVote())
+                .setIsRejoining(!owner.mayCampaign())
                 .setMaxFormatVersion(owner.getMaxFormatVersion())
                 .build();
-        if (isReplicationMessage(envelope) || owner.mayVote()) {
+        if (isReplicationMessage(envelope) || (isVoteRequest(envelope) ? owner.mayCampaign() : owner.mayVote())) {
             context.network().send(recipient, Channel.RAFT, envelope.toByteString());
         }
+    }
+
+    private long createRangeId() {
+        return Lineage.createRangeId(context.loop().getWallTimeMs(), context.random());
+    }
+
+    private static boolean isVoteRequest(RaftEnvelope envelope) {
+        return envelope.hasPreVoteRequest() || envelope.hasVoteRequest();
     }
 
     private static boolean isReplicationMessage(RaftEnvelope envelope) {

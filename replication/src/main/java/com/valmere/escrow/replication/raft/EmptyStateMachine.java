@@ -5,6 +5,7 @@ import com.valmere.escrow.replication.wire.Entry;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * MicroRaft's state machine, which only records the commit index. The replica applies entries outside MicroRaft's
@@ -12,9 +13,11 @@ import java.util.function.Consumer;
  */
 final class EmptyStateMachine implements StateMachine {
     private final RaftLog log;
+    private final LongSupplier rangeIds;
 
-    EmptyStateMachine(RaftLog log) {
+    EmptyStateMachine(RaftLog log, LongSupplier rangeIds) {
         this.log = log;
+        this.rangeIds = rangeIds;
     }
 
     @Override
@@ -31,7 +34,9 @@ final class EmptyStateMachine implements StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return new LogAdapter.Operation(
-                Entry.newBuilder().setTerm(log.getTerm()).build());
+        return new LogAdapter.Operation(Entry.newBuilder()
+                .setTerm(log.getTerm())
+                .setRangeId(rangeIds.getAsLong())
+                .build());
     }
 }

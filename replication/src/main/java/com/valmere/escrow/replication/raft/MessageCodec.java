@@ -1,6 +1,7 @@
 package com.valmere.escrow.replication.raft;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.wire.Append;
 import com.valmere.escrow.replication.wire.AppendResult;
 import com.valmere.escrow.replication.wire.Candidacy;
@@ -28,8 +29,8 @@ final class MessageCodec {
 
     private MessageCodec() {}
 
-    /** A rejection carries {@code commitIndex}, up to which the follower's log is sure to match. */
-    static RaftEnvelope.Builder encodeMessage(RaftMessage message, long commitIndex) {
+    /** A rejection carries the commit index, up to which the follower's log is sure to match. */
+    static RaftEnvelope.Builder encodeMessage(RaftMessage message, RaftLog log) {
         RaftEnvelope.Builder envelope = RaftEnvelope.newBuilder().setTerm(message.getTerm());
         return switch (message) {
             case AppendEntriesSuccessResponse response ->
@@ -39,15 +40,15 @@ final class MessageCodec {
                         .setFlowSequence(response.getFlowControlSequenceNumber()));
             case AppendEntriesFailureResponse response ->
                 envelope.setAppendRejected(AppendResult.newBuilder()
-                        .setMatchIndex(commitIndex)
+                        .setMatchIndex(log.getCommitIndex())
                         .setQuerySequence(response.getQuerySequenceNumber())
                         .setFlowSequence(response.getFlowControlSequenceNumber()));
             case PreVoteRequest request ->
-                envelope.setPreVoteRequest(Candidacy.newBuilder()
+                envelope.setPreVoteRequest(createCandidacy(log)
                         .setLastIndex(request.getLastLogIndex())
                         .setLastTerm(request.getLastLogTerm()));
             case VoteRequest request ->
-                envelope.setVoteRequest(Candidacy.newBuilder()
+                envelope.setVoteRequest(createCandidacy(log)
                         .setLastIndex(request.getLastLogIndex())
                         .setLastTerm(request.getLastLogTerm())
                         .setIsSticky(request.isSticky()));
@@ -120,6 +121,12 @@ final class MessageCodec {
                         .build();
             case KIND_NOT_SET -> throw new InvalidProtocolBufferException("the Raft message has no kind");
         };
+    }
+
+    private static Candidacy.Builder createCandidacy(RaftLog log) {
+        return Candidacy.newBuilder()
+                .setCommitIndex(log.getCommitIndex())
+                .addAllLineage(log.getLineage().getRangesThrough(log.getLastIndex()));
     }
 
     private static RaftMessage decodeAppend(Member sender, int term, Append append) {

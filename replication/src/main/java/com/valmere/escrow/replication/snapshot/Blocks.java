@@ -5,6 +5,7 @@ import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.wire.SnapshotFile;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,12 +22,12 @@ final class Blocks {
         return (long) blockIndex * SIZE_BYTES;
     }
 
-    /** Returns false if {@code file} lacks the block or holds other bytes. */
+    /** Returns false if {@code file} lacks the block, cannot read it, or holds other bytes. */
     static boolean tryReadBlock(DiskFile file, SnapshotFile description, int blockIndex, ByteBuffer block)
             throws IOException {
         try {
             readBytes(file, description.getSizeBytes(), blockIndex, block);
-        } catch (EOFException e) {
+        } catch (EOFException | UnreadableDataException _) {
             return false;
         }
         return computeChecksum(block) == description.getBlockChecksums(blockIndex);
@@ -35,8 +36,8 @@ final class Blocks {
     static void readBlock(DiskFile file, SnapshotFile description, int blockIndex, ByteBuffer block)
             throws IOException {
         if (!tryReadBlock(file, description, blockIndex, block)) {
-            throw new CorruptStateException(
-                    description.getName() + " fails its checksum in the block at offset " + getOffset(blockIndex));
+            throw new CorruptStateException(description.getName()
+                    + " is unreadable or fails its checksum in the block at offset " + getOffset(blockIndex));
         }
     }
 

@@ -7,7 +7,6 @@ import com.valmere.escrow.replication.wire.SnapshotFile;
 import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.replication.wire.SnapshotRequest;
 import com.valmere.escrow.replication.wire.SnapshotResponse;
-import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
@@ -61,7 +60,7 @@ public final class SnapshotDownload {
             try {
                 SnapshotDownload download =
                         new SnapshotDownload(loop, rpc, source, store.openDownload(response.getManifest()));
-                download.openLocalFiles(store.getStateDirectory());
+                download.openLocalFiles(store);
                 download.startBlocks();
                 return download.result;
             } catch (IOException e) {
@@ -70,10 +69,11 @@ public final class SnapshotDownload {
         });
     }
 
-    private void openLocalFiles(Disk stateDirectory) throws IOException {
+    private void openLocalFiles(SnapshotStore store) throws IOException {
         for (SnapshotFile file : target.getManifest().getStateFilesList()) {
-            if (stateDirectory.exists(file.getName())) {
-                localFiles.put(file.getName(), stateDirectory.openFile(file.getName()));
+            DiskFile localFile = store.openLocalFile(file.getName());
+            if (localFile != null) {
+                localFiles.put(file.getName(), localFile);
             }
         }
     }
@@ -102,15 +102,14 @@ public final class SnapshotDownload {
     private boolean tryReuseBlock(int fileIndex, int blockIndex) throws IOException {
         SnapshotFile description = target.getDescription(fileIndex);
         ByteBuffer block = Blocks.allocateBuffer(description.getSizeBytes());
-        if (Blocks.tryReadBlock(target.getFile(fileIndex), description, blockIndex, block)) {
-            return true;
-        }
         DiskFile localFile = localFiles.get(description.getName());
-        if (localFile == null || !Blocks.tryReadBlock(localFile, description, blockIndex, block)) {
-            return false;
+        boolean isFound = Blocks.tryReadBlock(target.getFile(fileIndex), description, blockIndex, block)
+                || (localFile != null && Blocks.tryReadBlock(localFile, description, blockIndex, block));
+        if (isFound) {
+            // An earlier attempt's block is written too: after a failed fsync, only the page cache holds it.
+            Blocks.writeBlock(target.getFile(fileIndex), blockIndex, block);
         }
-        Blocks.writeBlock(target.getFile(fileIndex), blockIndex, block);
-        return true;
+        return isFound;
     }
 
     private CompletableFuture<Integer> fetchBlock(int fileIndex, int blockIndex) {

@@ -69,6 +69,11 @@ public final class SnapshotServer {
                         .build());
     }
 
+    /** Stops serving snapshots that belong to an abandoned history. */
+    public void closeTransfers() {
+        new LinkedHashMap<>(transfers).forEach(this::closeTransfer);
+    }
+
     /** Keeps an open transfer if it is recent enough, so that the peer resumes where it stopped. */
     private void openTransfer(NodeId peer, long minIndex) throws IOException {
         Transfer existing = transfers.get(peer);

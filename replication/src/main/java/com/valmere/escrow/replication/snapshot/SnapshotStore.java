@@ -27,17 +27,22 @@ import org.jspecify.annotations.Nullable;
  * download directory, and takes effect when its manifest is written there: from then on a restart completes the install.
  */
 public final class SnapshotStore {
+    public static final String DIRECTORY = "snapshot";
+    public static final String QUARANTINE_DIRECTORY = "state-corrupt";
+
     private static final String MANIFEST_FILE = "manifest";
     private static final String IMAGE_SUFFIX = ".zst";
 
     private final Disk directory;
     private final Disk stateDirectory;
+    private final Disk quarantineDirectory;
     private final Disk downloadDirectory;
     private final Disk downloadStateDirectory;
     private SnapshotManifest manifest = SnapshotManifest.getDefaultInstance();
 
     public SnapshotStore(Disk disk) throws IOException {
-        directory = disk.openDirectory("snapshot");
+        directory = disk.openDirectory(DIRECTORY);
+        quarantineDirectory = disk.openDirectory(QUARANTINE_DIRECTORY);
         stateDirectory = disk.openDirectory(Replica.STATE_DIRECTORY);
         downloadDirectory = disk.openDirectory("snapshot-download");
         downloadStateDirectory = downloadDirectory.openDirectory(Replica.STATE_DIRECTORY);
@@ -57,7 +62,7 @@ public final class SnapshotStore {
             directory.syncDirectory();
             SnapshotManifest loaded = MessageFiles.readMessage(directory, MANIFEST_FILE, SnapshotManifest.parser());
             if (loaded == null) {
-                throw new CorruptStateException("the snapshot manifest fails its checksum");
+                throw new CorruptStateException("the snapshot manifest is unreadable or fails its checksum");
             }
             manifest = loaded;
         }
@@ -93,9 +98,14 @@ public final class SnapshotStore {
         });
     }
 
-    /** Moves damaged state files out of the state machine's reach. A download reuses their intact blocks. */
+    /**
+     * Moves damaged state files out of the state machine's reach. A download copies their intact blocks to new files,
+     * because a write need not repair an unreadable sector.
+     */
     public void quarantineStateFiles() throws IOException {
-        Directories.moveFiles(stateDirectory, downloadStateDirectory);
+        // A restart during a repair creates empty files, which must not replace the quarantined ones.
+        Directories.deleteEmptyFiles(stateDirectory);
+        Directories.moveFiles(stateDirectory, quarantineDirectory);
         manifest = SnapshotManifest.getDefaultInstance();
     }
 
@@ -110,13 +120,16 @@ public final class SnapshotStore {
         Directories.deleteFiles(downloadStateDirectory, _ -> true);
     }
 
-    /** Makes {@code snapshot} durable, on a background thread. The caller then calls {@link #adoptManifest}. */
-    SnapshotManifest writeSnapshot(Snapshot snapshot, SnapshotManifest previous, long index, int term, long imageId)
+    /**
+     * Makes {@code snapshot} durable, on a background thread. The caller then calls {@link #adoptManifest}.
+     *
+     * @param header the manifest without its files
+     */
+    SnapshotManifest writeSnapshot(Snapshot snapshot, SnapshotManifest previous, SnapshotManifest header, long imageId)
             throws IOException {
-        SnapshotManifest.Builder written =
-                SnapshotManifest.newBuilder().setIndex(index).setTerm(term);
+        SnapshotManifest.Builder written = header.toBuilder();
         // Replicas may write different bytes for one index, so the name is unique.
-        String imageName = index + "-" + Long.toHexString(imageId) + IMAGE_SUFFIX;
+        String imageName = header.getIndex() + "-" + Long.toHexString(imageId) + IMAGE_SUFFIX;
         try (DiskFile file = directory.openFile(imageName)) {
             written.setImage(ImageFiles.writeImage(snapshot, file, imageName));
         }
@@ -150,8 +163,11 @@ public final class SnapshotStore {
         return new OpenSnapshot(expected, downloadDirectory, downloadStateDirectory);
     }
 
-    Disk getStateDirectory() {
-        return stateDirectory;
+    /** Opens this node's own version of a state file, or returns null if it has none. */
+    @Nullable
+    DiskFile openLocalFile(String name) throws IOException {
+        Disk source = quarantineDirectory.exists(name) ? quarantineDirectory : stateDirectory;
+        return source.exists(name) ? source.openFile(name) : null;
     }
 
     private SnapshotFile syncStateFile(Snapshot.FilePrefix prefix, @Nullable SnapshotFile previous) throws IOException {
@@ -182,6 +198,7 @@ public final class SnapshotStore {
         moveIfPresent(downloadDirectory, downloaded.getImage().getName(), directory);
         stateDirectory.syncDirectory();
         directory.syncDirectory();
+        Directories.deleteFiles(quarantineDirectory, _ -> true);
         downloadDirectory.move(MANIFEST_FILE, directory, MANIFEST_FILE);
         directory.syncDirectory();
         downloadDirectory.syncDirectory();

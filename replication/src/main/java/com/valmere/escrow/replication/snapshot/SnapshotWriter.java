@@ -3,8 +3,10 @@ package com.valmere.escrow.replication.snapshot;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.replication.wire.EntryRange;
 import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.runtime.NodeContext;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,14 +36,19 @@ public final class SnapshotWriter {
     }
 
     /** Snapshots the state machine, which has applied entry {@code index}. Completes when the snapshot is durable. */
-    public CompletableFuture<?> writeSnapshot(long index, int term) {
+    public CompletableFuture<?> writeSnapshot(long index, int term, List<EntryRange> lineage) {
+        SnapshotManifest header = SnapshotManifest.newBuilder()
+                .setIndex(index)
+                .setTerm(term)
+                .addAllLineage(lineage)
+                .build();
         long startTimeMs = context.loop().getMonotonicTimeMs();
         Snapshot snapshot = stateMachine.captureSnapshot();
         long captureTimeMs = context.loop().getMonotonicTimeMs() - startTimeMs;
         SnapshotManifest previous = store.getManifest();
         long imageId = context.random().nextLong();
         lastWrite = context.loop()
-                .runInBackground(() -> store.writeSnapshot(snapshot, previous, index, term, imageId))
+                .runInBackground(() -> store.writeSnapshot(snapshot, previous, header, imageId))
                 .whenComplete((_, _) -> IoTask.runOrHalt(context.loop(), snapshot::close))
                 .thenCompose(written -> {
                     LOGGER.info(

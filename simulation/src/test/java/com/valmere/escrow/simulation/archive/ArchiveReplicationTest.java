@@ -175,6 +175,45 @@ class ArchiveReplicationTest {
     }
 
     @Test
+    void discardsPreparedBlocksWhenTheLogIsReplaced() {
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        getNetwork().isolate(node -> node.role() == NodeId.Role.STORE);
+        cluster.getLog(1).appendEvents(80_000);
+        HistoryBlocks blocks =
+                cluster.startUploader(NodeId.ofStore(1, 2), () -> 1).getBlocks();
+        SimulatedDisk disk = cluster.simulator.getHost(NodeId.ofStore(1, 2)).getDisk();
+        blocks.prepareBlock(0);
+        cluster.simulator.runFor(1_000);
+        assertThat(disk.listAllPaths()).isNotEmpty();
+        blocks.prepareBlock(0);
+
+        blocks.discardAllBlocks();
+        cluster.simulator.runFor(1_000);
+
+        assertThat(disk.listAllPaths()).isEmpty();
+    }
+
+    @Test
+    void refetchesTheBlocksOfAnUnreadableJournalSegment() throws IOException {
+        cluster.getLog(1).appendEvents(100);
+        cluster.awaitAllHubs(1);
+        cluster.simulator.getHost(NodeId.ofStore(1, 1)).crash();
+        SimulatedHost host = cluster.getArchiveHost(1, 1);
+        SimulatedDisk disk = host.getDisk().copy();
+        disk.makeUnreadable(
+                disk.listAllPaths().stream()
+                        .filter(path -> path.endsWith(".journal"))
+                        .findFirst()
+                        .orElseThrow(),
+                0);
+
+        restartArchive(host, disk);
+
+        cluster.awaitAllHubs(1);
+        cluster.assertCompleteHistory(1, 1);
+    }
+
+    @Test
     void finishesOverALinkThatIsNeverUpLongEnoughForOneBlock() {
         getNetwork()
                 .setConditions((sender, recipient) -> isStoreLink(sender, recipient)

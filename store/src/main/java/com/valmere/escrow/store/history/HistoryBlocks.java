@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.cache.FileCache;
 import java.io.IOException;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ public final class HistoryBlocks {
     private long preparedPosition;
     private long discardedPosition;
     private boolean isPreparing;
+    private int sourceGeneration;
 
     HistoryBlocks(NodeContext context, HistorySource source) {
         this.context = context;
@@ -68,10 +70,15 @@ public final class HistoryBlocks {
             return;
         }
         isPreparing = true;
+        int generation = sourceGeneration;
         context.loop()
                 .runInBackground(() -> writeBlock(encodeBlock(afterPosition, afterPosition, lastPosition)))
                 .whenComplete((blockLastPosition, failure) -> {
                     isPreparing = false;
+                    if (generation != sourceGeneration) {
+                        cache.deleteFiles(List.of(getFileName(afterPosition)));
+                        return;
+                    }
                     preparedPosition = failure == null ? blockLastPosition : lastPosition;
                     afterPositions.add(afterPosition);
                     discardBlocks(discardedPosition);
@@ -88,6 +95,14 @@ public final class HistoryBlocks {
         NavigableSet<Long> discarded = afterPositions.headSet(position, false);
         cache.deleteFiles(discarded.stream().map(HistoryBlocks::getFileName).toList());
         discarded.clear();
+    }
+
+    /** Deletes every prepared block, because the log was replaced, and may hold other operations at their positions. */
+    public void discardAllBlocks() {
+        discardBlocks(Long.MAX_VALUE);
+        discardedPosition = 0;
+        preparedPosition = 0;
+        sourceGeneration++;
     }
 
     private Block encodeBlock(long afterPosition, long readPosition, long lastPosition) throws IOException {

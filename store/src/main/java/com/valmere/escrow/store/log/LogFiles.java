@@ -4,6 +4,7 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import com.valmere.escrow.store.wire.SegmentSummary;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -101,6 +102,15 @@ public final class LogFiles {
             if (!names.contains(name)) {
                 directory.delete(name);
             }
+        }
+    }
+
+    /** Like {@link DiskFile#read}, but an unreadable sector counts as corruption, which a peer's snapshot repairs. */
+    static void readBytes(DiskFile file, long offset, ByteBuffer destination) throws IOException {
+        try {
+            file.read(offset, destination);
+        } catch (UnreadableDataException e) {
+            throw new CorruptStateException(e);
         }
     }
 

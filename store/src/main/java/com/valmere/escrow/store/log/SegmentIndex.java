@@ -35,7 +35,7 @@ final class SegmentIndex {
             for (int slot = firstSlot; ; slot = (slot + 1) & (slotCount - 1)) {
                 if (slot == firstSlot || slot % PAGE_SLOT_COUNT == 0) {
                     int pageOffset = getFileSize(slot);
-                    file.read(pageOffset, page.clear());
+                    LogFiles.readBytes(file, pageOffset, page.clear());
                     int checksum = computeChecksum(page.array(), 0, PAGE_DATA_SIZE_BYTES);
                     if (page.getInt(PAGE_DATA_SIZE_BYTES) != checksum) {
                         throw LogFiles.describeCorruption(name, pageOffset);

@@ -87,7 +87,7 @@ final class SegmentReader implements Closeable {
         if (buffer.capacity() < sizeBytes) {
             buffer = ByteBuffer.allocate(sizeBytes);
         }
-        file.read(offset, buffer.clear().limit(sizeBytes));
+        LogFiles.readBytes(file, offset, buffer.clear().limit(sizeBytes));
         buffer.rewind();
     }
 }

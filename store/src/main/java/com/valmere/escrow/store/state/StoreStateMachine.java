@@ -35,7 +35,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
         this.files = files;
     }
 
-    /** Sets the listener that runs when a seed or a snapshot has replaced the state. */
+    /** Sets the listener that runs when a seed, a snapshot or a reset has replaced the state. */
     public void setRestartListener(Runnable listener) {
         restartListener = listener;
     }
@@ -129,6 +129,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     public void reset() throws IOException {
         discardState();
         state = StoreState.createEmpty(shardCount, files);
+        restartListener.run();
     }
 
     @Override

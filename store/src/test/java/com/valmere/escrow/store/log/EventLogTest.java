@@ -135,6 +135,25 @@ class EventLogTest {
         }
     }
 
+    @Test
+    void anUnreadableSectorCountsAsCorruption() throws IOException {
+        EventLog original = openLog(disk, 40, LogSnapshot.getDefaultInstance());
+        appendSales(original, 1, 60, 0);
+        LogSnapshot snapshot = original.captureSnapshot().get();
+        for (FilePrefix file : EventLog.listFiles(snapshot)) {
+            SimulatedDisk damaged = disk.copy();
+            damaged.makeUnreadable(file.name(), file.sizeBytes() / 2);
+
+            assertThatThrownBy(() -> {
+                        EventLog log = openLog(damaged, 40, snapshot);
+                        for (long sequence = 1; sequence <= 60; sequence++) {
+                            log.findOutcome(new Identity("7", sequence));
+                        }
+                    })
+                    .isInstanceOf(CorruptStateException.class);
+        }
+    }
+
     private static EventLog openLog(SimulatedDisk disk, int segmentEntryCount, LogSnapshot snapshot)
             throws IOException {
         return new EventLog(new LogFiles(disk, new LogSettings(segmentEntryCount, RETENTION_MS), _ -> {}), snapshot);

@@ -9,7 +9,9 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,18 +114,21 @@ final class Journal {
         return bytes.size();
     }
 
-    /** Stops at a torn or corrupted block. The node then has a lower position, and fetches the rest again. */
+    /** Stops at a torn or corrupted block, and skips an unreadable segment. The node then has a lower position, and fetches the rest again. */
     private void replaySegment(long replayedSegment) throws IOException {
         try (DiskFile file = directory.openFile(replayedSegment + SUFFIX)) {
-            // A killed process may have left unsynced bytes, which are about to be announced as durable.
+            byte[] bytes = DiskFiles.readAllBytes(file);
+            // A killed process may have left unsynced bytes, which are about to be announced as durable. After a failed
+            // fsync their pages are clean, so another fsync would skip them unless they are written again.
+            file.write(0, ByteBuffer.wrap(bytes));
             file.sync();
-            ByteString rest = UnsafeByteOperations.unsafeWrap(DiskFiles.readAllBytes(file));
+            ByteString rest = UnsafeByteOperations.unsafeWrap(bytes);
             while (!rest.isEmpty()) {
                 Block block = Block.parse(rest);
                 onDurable.accept(block);
                 rest = rest.substring(block.getBytes().size());
             }
-        } catch (MalformedBlockException e) {
+        } catch (MalformedBlockException | UnreadableDataException e) {
             LOGGER.warn("Ignoring the end of archive journal segment {}: {}", replayedSegment, e.getMessage());
         }
     }

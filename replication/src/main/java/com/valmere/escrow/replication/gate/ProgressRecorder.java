@@ -1,0 +1,54 @@
+package com.valmere.escrow.replication.gate;
+
+import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.runtime.EventLoop;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps two lower bounds on the disk recent, without adding an fsync to a commit: the record number, by which {@link
+ * DiskSeals} detects an old copy, and the commit index, by which {@link ForkDetector} tells an acknowledged entry from an
+ * abandoned one. Confined to the event loop.
+ */
+final class ProgressRecorder {
+    /** Each record holds the commit index, so only the last commit before a pause needs a record of its own. */
+    private static final long IDLE_DELAY_MS = 200;
+
+    private final EventLoop loop;
+    private final RaftLog log;
+    private final DiskSeals seals;
+    private EventLoop.@Nullable Timer idleTimer;
+    private long observedRecordNumber;
+    private long observedCommitIndex;
+
+    ProgressRecorder(EventLoop loop, RaftLog log, DiskSeals seals) {
+        this.loop = loop;
+        this.log = log;
+        this.seals = seals;
+    }
+
+    void recordProgress() throws IOException {
+        if (log.getRecordNumber() == observedRecordNumber && log.getCommitIndex() == observedCommitIndex) {
+            return;
+        }
+        observedCommitIndex = log.getCommitIndex();
+        renameProgressFile();
+        if (idleTimer != null) {
+            idleTimer.cancel();
+        }
+        idleTimer = loop.schedule(IDLE_DELAY_MS, () -> IoTask.runOrHalt(loop, this::flushCommitIndex));
+    }
+
+    private void flushCommitIndex() throws IOException {
+        if (log.hasUnflushedCommitIndex()) {
+            log.flush();
+            renameProgressFile();
+        }
+    }
+
+    private void renameProgressFile() throws IOException {
+        observedRecordNumber = log.getRecordNumber();
+        seals.recordProgress(observedRecordNumber);
+    }
+}

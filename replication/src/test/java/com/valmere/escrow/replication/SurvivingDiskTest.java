@@ -1,0 +1,119 @@
+package com.valmere.escrow.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.replication.TestGroup.Member;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group that has lost two of its three disks. */
+class SurvivingDiskTest {
+    private static final long OBSERVATION_TIME_MS = 20_000;
+
+    private TestGroup group;
+    private Member survivor;
+    private List<Member> peers;
+
+    static List<RaftSettings> listSettings() {
+        return List.of(RaftSettings.STORE, RaftSettings.STORE.withSnapshotInterval(10), RaftSettings.SHARD);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSettings")
+    void refillsTwoEmptyNodesOnlyAfterThePromotion(RaftSettings settings) throws IOException {
+        startGroup(settings);
+        peers.forEach(SurvivingDiskTest::restartEmpty);
+        group.simulator.runFor(OBSERVATION_TIME_MS);
+        assertThat(group.findLeader()).isEmpty();
+
+        promoteSurvivor();
+        group.awaitConvergence();
+
+        survivor.host.crash();
+        group.commitCommands(1);
+        assertThat(group.awaitLeader().stateMachine.ids).isEqualTo(group.acknowledgedIds);
+    }
+
+    @Test
+    void commitsWithOneEmptyNodeAndThenStopsBeingTheSource() throws IOException {
+        startGroup(RaftSettings.STORE);
+        peers.getLast().host.crash();
+        restartEmpty(peers.getFirst());
+        promoteSurvivor();
+        group.awaitConvergence();
+        group.commitCommands(1);
+
+        restartEmpty(peers.getFirst());
+        survivor.host.losePower();
+        survivor.start();
+        group.simulator.runFor(OBSERVATION_TIME_MS);
+
+        assertThat(group.findLeader()).isEmpty();
+    }
+
+    @Test
+    void preservesTheCommandsOfADiskThatReturnsAfterThePromotion() throws IOException {
+        startGroup(RaftSettings.STORE);
+        group.allowForks();
+        survivor.host.crash();
+        group.commitCommands(5);
+        group.simulator.runFor(1_000);
+        peers.getLast().host.crash();
+        restartEmpty(peers.getFirst());
+        group.simulator.runFor(1_000);
+        promoteSurvivor();
+        group.awaitConvergence();
+
+        peers.getLast().start();
+        group.awaitConvergence();
+
+        assertThat(peers.getLast().readPreservedIds()).isEqualTo(group.acknowledgedIds);
+    }
+
+    @Test
+    void refusesToPromoteAnEmptyDisk() {
+        startGroup(RaftSettings.STORE);
+        restartEmpty(survivor);
+
+        assertThatThrownBy(this::promoteSurvivor).hasMessageContaining("has no entry");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void reportsNoQuorumUntilAPeerReturns(int memberIndex) {
+        startGroup(RaftSettings.STORE);
+        Member member = group.members.get(memberIndex);
+        assertThat(member.replica.hasQuorum()).isTrue();
+
+        group.getOthers(member).forEach(peer -> peer.host.losePower());
+        group.simulator.runFor(OBSERVATION_TIME_MS);
+        assertThat(member.replica.hasQuorum()).isFalse();
+
+        group.getOthers(member).getFirst().start();
+        group.simulator.runUntil(member.replica::hasQuorum);
+    }
+
+    private void startGroup(RaftSettings settings) {
+        group = TestGroup.start(1, settings);
+        survivor = group.awaitLeader();
+        peers = group.getOthers(survivor);
+        group.commitCommands(50);
+    }
+
+    private void promoteSurvivor() throws IOException {
+        survivor.host.crash();
+        RaftReplicaFactory.promoteDisk(survivor.getDisk(), survivor.getId());
+        survivor.start();
+    }
+
+    private static void restartEmpty(Member member) {
+        member.host.crash();
+        member.host.wipeDisk();
+        member.start();
+    }
+}
