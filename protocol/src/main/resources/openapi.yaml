@@ -386,8 +386,14 @@ paths:
       tags: [hub]
       operationId: putItem
       summary: Create an item, or change the fields given
-      description: A request that failed or was abandoned never overwrites a field that a later one has written.
+      description: |
+        Only a body with `name` creates an item; otherwise an unknown sku gets 404. A request that failed or was
+        abandoned never overwrites a field that a later one has written.
       parameters:
+        - name: verbatim
+          in: query
+          description: Takes exactly this sku, even if it looks altered or another form of its UPC is an item.
+          schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/IfMatch'
       requestBody:
         required: true
@@ -459,6 +465,8 @@ paths:
                         store: {$ref: '#/components/schemas/Store'}
                         held: {$ref: '#/components/schemas/Count'}
                         mode: {$ref: '#/components/schemas/Mode'}
+                        exclusive: {$ref: '#/components/schemas/Count'}
+                        stock: {type: [integer, 'null'], format: int64, description: Null unless the store carries it.}
                         has_applied_directives: {type: boolean}
         default: {$ref: '#/components/responses/Problem'}
   /v1/items/{sku}/adjustments:
@@ -571,6 +579,48 @@ paths:
                       properties:
                         sku: {type: string}
                         held: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/stock:
+    get:
+      tags: [hub]
+      operationId: listStoreStock
+      summary: List the stock records of the items that a store carries
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [stock]
+                properties:
+                  stock: {type: array, items: {$ref: '#/components/schemas/StockRecord'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/recounts:
+    get:
+      tags: [hub]
+      operationId: listRecounts
+      summary: List the stock records that are known to be wrong
+      parameters:
+        - {name: store, in: query, schema: {$ref: '#/components/schemas/Store'}}
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                required: [recounts]
+                properties:
+                  recounts: {type: array, items: {$ref: '#/components/schemas/Recount'}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/operations:
     get:
@@ -854,6 +904,15 @@ paths:
       operationId: importProducts
       summary: Load a batch of products
       description: Rows that exist are skipped, so a request is safe to repeat. An invalid row changes nothing.
+      parameters:
+        - name: update
+          in: query
+          description: Existing items take the name of their row, unless it is empty.
+          schema: {type: boolean, default: false}
+        - name: verbatim
+          in: query
+          description: Also creates a sku that looks altered, such as `101446.0`.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:
@@ -863,6 +922,26 @@ paths:
               required: [rows]
               properties:
                 rows: {type: array, maxItems: 20000, items: {$ref: '#/components/schemas/ProductRow'}}
+      responses:
+        '200': {$ref: '#/components/responses/ImportCounts'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/imports/stock:
+    post:
+      tags: [hub]
+      operationId: importStock
+      summary: Load a batch of opening counts
+      description: >-
+        A store and item that was counted or imported before is skipped, so a request is safe to repeat. So is a store
+        that is not connected. An invalid row, such as one with an unknown store or sku, changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: array, maxItems: 20000, items: {$ref: '#/components/schemas/StockRow'}}
       responses:
         '200': {$ref: '#/components/responses/ImportCounts'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1312,6 +1391,12 @@ components:
             properties:
               applied_count: {$ref: '#/components/schemas/Count'}
               skipped_count: {$ref: '#/components/schemas/Count'}
+              updated_count: {type: integer, description: Existing products that were renamed.}
+              differing_count: {type: integer, description: Skipped or renamed products that differ from their row.}
+              skipped_stores:
+                type: array
+                description: Stores that are not connected or not upgraded. Their rows of stock are in no count.
+                items: {$ref: '#/components/schemas/Store'}
     Problem:
       description: |
         - 400, 401, 403, 404, 413: malformed, unauthenticated, not permitted, not found, too large. Nothing changed.
@@ -1339,7 +1424,9 @@ components:
       type: string
       minLength: 1
       maxLength: 64
-      description: The 8, 12, 13 and 14 digit spellings of one GTIN are one item, returned as it was imported.
+      description: >-
+        The 8, 12, 13 and 14 digit spellings of one GTIN are one item, returned as it was imported. So are a UPC-A, its
+        UPC-E, and its 11 digits without the leading zero.
     AccountNumber: {type: string, pattern: '^[0-9]{1,19}$'}
     GiftCardCode: {type: string, minLength: 1, maxLength: 64}
     Till:
@@ -1600,12 +1687,15 @@ components:
         debt: {$ref: '#/components/schemas/Count', description: Compensated units that later stock has not repaid.}
         sold: {type: integer, format: int64, description: Net of voids.}
         held: {$ref: '#/components/schemas/Count', description: The sum of all slices.}
-        pool: {type: integer, format: int64, description: '`on_hand - debt - held`. Negative while stock is at risk.'}
+        pool: {type: integer, format: int64, description: '`on_hand - debt - held`. Standby parts can make it negative.'}
+        exclusive: {type: integer, format: int64, description: The sum of the slices' exclusive parts.}
+        exclusive_pool: {type: integer, format: int64, description: '`on_hand - debt - exclusive`.'}
+        unlocated: {type: integer, format: int64, description: '`on_hand - debt`, less the stock records of all stores.'}
         compensated: {$ref: '#/components/schemas/Count'}
         oversell_limit: {$ref: '#/components/schemas/Count'}
         blocked: {type: boolean}
         imported: {$ref: '#/components/schemas/Count'}
-        adjusted: {type: integer, format: int64, description: The sum of the hub's adjustments.}
+        adjusted: {type: integer, format: int64, description: The sum of the feed's adjustments.}
     Account:
       type: object
       description: '`balance - debt` is all points credited less all points spent.'
@@ -1668,7 +1758,10 @@ components:
             - $ref: '#/components/schemas/RecordedOperation'
             - {type: object, title: pruned_history, required: [store, after_position, last_position]}
             - {type: object, title: import, required: [subject, row_count, total_quantity]}
-            - {type: object, title: adjustment, required: [sku, quantity, reason, idempotency_key]}
+            - type: object
+              title: adjustment
+              description: With `store`, the effect of that store's `count` or `found_cancelled`, which is the reason.
+              required: [sku, quantity, reason, idempotency_key]
     ProductRow:
       type: object
       required: [sku, name, unit, stock]
@@ -1677,6 +1770,31 @@ components:
         name: {type: string, maxLength: 256}
         unit: {$ref: '#/components/schemas/Unit'}
         stock: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
+    StockRow:
+      type: object
+      required: [store, sku, stock]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        sku: {$ref: '#/components/schemas/Sku'}
+        stock: {type: integer, format: int64, minimum: 0, maximum: 1000000000000}
+    StockRecord:
+      type: object
+      required: [sku, stock, held, exclusive]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        stock: {type: integer, format: int64, description: Negative if the store sold more than its record.}
+        held: {$ref: '#/components/schemas/Count'}
+        exclusive: {$ref: '#/components/schemas/Count'}
+    Recount:
+      type: object
+      required: [store, sku, name, unit, stock, found]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        sku: {$ref: '#/components/schemas/Sku'}
+        name: {type: string}
+        unit: {$ref: '#/components/schemas/Unit'}
+        stock: {type: integer, format: int64}
+        found: {type: integer, format: int64, description: The units booked as found since the last count.}
     AccountRow:
       type: object
       required: [account, points]
@@ -1700,6 +1818,11 @@ components:
         reclaim_policy: {enum: [full, none, forecast]}
         store_memory_limit_bytes:
           {type: integer, minimum: 1048576, description: The most memory that one store can make one shard use.}
+        found_limit:
+          type: integer
+          format: int64
+          minimum: 0
+          description: The most units of one item that one store may book as goods in hand between two counts.
         is_uniform:
           {type: boolean, readOnly: true, description: False if an update reached only some shards. Repeat it.}
     Counters:

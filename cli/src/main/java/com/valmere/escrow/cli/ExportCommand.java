@@ -22,11 +22,12 @@ import picocli.CommandLine.Parameters;
                     + " current when it is read; the file is not a snapshot of one instant."
         },
         footer = {
-            "  escrow export products --dir /tmp/chain stock.csv",
+            "  escrow export products --dir /tmp/chain products.csv",
+            "  escrow export stock --dir /tmp/chain stock.csv",
             "  escrow export accounts --dir /tmp/chain --raw points.csv"
         })
 final class ExportCommand extends BaseCommand {
-    @Parameters(index = "0", paramLabel = "products|accounts|gift_cards", description = "The balances to export.")
+    @Parameters(index = "0", paramLabel = "products|stock|accounts|gift_cards", description = "The balances to export.")
     private CsvExport.Subject subject;
 
     @Parameters(index = "1", paramLabel = "FILE", description = "The CSV file. It appears only when it is complete.")

@@ -1,9 +1,12 @@
 package com.valmere.escrow.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.cluster.importing.ChainKeys;
 import com.valmere.escrow.cluster.importing.CsvFile;
 import com.valmere.escrow.cluster.importing.CsvImport;
+import com.valmere.escrow.hub.api.ImportCounts;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,8 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.List;
 import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
@@ -25,23 +27,30 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Loads a CSV file, and returns when connected stores hold their slices.",
-            "A file with an invalid row changes nothing. Items and accounts that exist stay as they are, so an"
-                    + " import is safe to repeat."
+            "A file with an invalid row changes nothing. Items, accounts and counted stock that exist stay as they are,"
+                    + " so an import is safe to repeat.",
+            "An import of stock skips the stores that are not connected, names them, and exits 1."
         },
         footer = {
             "  escrow import products --dir /tmp/chain products.csv",
+            "  escrow import stock --dir /tmp/chain stock.csv",
             "  escrow import accounts --dir /tmp/chain --dry-run accounts.csv",
             "  escrow import demand --url https://hub1:7100 --ca-file ca.pem \\",
             "      --token-file admin.token demand.csv"
         })
 final class ImportCommand extends BaseCommand {
-    private record Report(boolean isDryRun, int rowCount, int duplicateCount, long appliedCount, long skippedCount) {}
+    private record Report(
+            boolean isDryRun,
+            int rowCount,
+            int duplicateCount,
+            @JsonUnwrapped ImportCounts counts) {}
 
     @Parameters(
             index = "0",
-            paramLabel = "products|accounts|demand",
+            paramLabel = "products|stock|accounts|demand",
             description = {
                 "products: sku,name,unit,stock",
+                "stock: store,sku,stock",
                 "accounts: account,points,home_store",
                 "demand: store,sku,units_per_day"
             })
@@ -55,8 +64,11 @@ final class ImportCommand extends BaseCommand {
 
     @Option(
             names = "--dry-run",
-            description = "Only validate the file. With --dir or --url, also check each home_store at the hubs.")
+            description = "Only validate the file. With --dir or --url, also check its stores and items at the hubs.")
     private boolean isDryRun;
+
+    @Option(names = "--update", description = "For products: also change the names of existing items.")
+    private boolean updatesNames;
 
     @Option(
             names = "--preview",
@@ -75,26 +87,35 @@ final class ImportCommand extends BaseCommand {
 
     @Override
     void execute() throws IOException {
+        if (updatesNames && subject != CsvImport.Subject.PRODUCTS) {
+            throw createUsageError("--update applies only to products, not to " + subject + ".");
+        }
         HubClient hubs = isDryRun && !hubOptions.isGiven() ? null : hubOptions.createClient();
-        CsvImport rows = readFile(hubs == null ? _ -> true : listStoreNumbers(hubs)::contains);
-        rows.streamRows()
-                .limit(Math.max(0, previewRowCount))
-                .forEach(row -> getOutput().println(Json.MAPPER.writeValueAsString(row)));
-        CsvImport.Result result = hubs == null || isDryRun ? new CsvImport.Result(0, 0) : uploadRows(rows, hubs);
-        Report report = new Report(
-                isDryRun, rows.getRowCount(), rows.getDuplicateCount(), result.appliedCount(), result.skippedCount());
-        if (isJson) {
-            printJson(report);
-        } else {
-            printReport(report);
+        try (CsvImport rows =
+                new CsvImport(subject, hubs == null ? ChainKeys.ANY : ChainKeys.fetchKeys(hubs, subject))) {
+            readFile(rows);
+            rows.listFirstRows(previewRowCount)
+                    .forEach(row -> getOutput().println(Json.MAPPER.writeValueAsString(row)));
+            ImportCounts counts = hubs == null || isDryRun ? ImportCounts.ZERO : uploadRows(rows, hubs);
+            Report report = new Report(isDryRun, rows.getRowCount(), rows.getDuplicateCount(), counts);
+            if (isJson) {
+                printJson(report);
+            } else {
+                printReport(report);
+            }
+            checkSkippedStores(counts.skippedStores());
         }
     }
 
-    private static Set<Integer> listStoreNumbers(HubClient hubs) {
-        return hubs.listStores().stream().map(HubClient.Store::store).collect(Collectors.toSet());
+    private static void checkSkippedStores(List<Integer> stores) {
+        if (!stores.isEmpty()) {
+            throw new CommandException("skipped the rows of " + (stores.size() == 1 ? "store " : "stores ")
+                    + stores.stream().map(String::valueOf).collect(Collectors.joining(", "))
+                    + ": not connected, or not upgraded yet. Import the same file again when that has changed.");
+        }
     }
 
-    private CsvImport readFile(IntPredicate isKnownStore) throws IOException {
+    private void readFile(CsvImport rows) throws IOException {
         boolean isStandardInput = file.toString().equals("-");
         if (Files.isDirectory(file)) {
             throw new CommandException(file + " is a directory. Name a CSV file.");
@@ -103,19 +124,42 @@ final class ImportCommand extends BaseCommand {
         try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file);
                 ProgressBar bar = ProgressBars.create("Checking", sizeBytes, " MB", 1_000_000)) {
             String name = isStandardInput ? "standard input" : file.toString();
-            return CsvImport.readFile(
-                    subject, new CsvFile(name, new ProgressBarWrappedInputStream(input, bar), charset), isKnownStore);
+            rows.readFile(new CsvFile(name, new ProgressBarWrappedInputStream(input, bar), charset));
         }
     }
 
-    private static CsvImport.Result uploadRows(CsvImport rows, HubClient hubs) {
+    private ImportCounts uploadRows(CsvImport rows, HubClient hubs) {
         try (ProgressBar bar = ProgressBars.create("Importing", rows.getRowCount(), " rows", 1)) {
-            return rows.uploadRows(hubs, bar::stepBy);
+            return rows.uploadRows(hubs, updatesNames, bar::stepBy);
         }
     }
 
     private static String formatRows(long rowCount) {
         return rowCount + (rowCount == 1 ? " row" : " rows");
+    }
+
+    private void printCounts(ImportCounts counts) {
+        getOutput().printf("Imported %s of %s.%n", formatRows(counts.appliedCount()), subject);
+        if (counts.updatedCount() > 0) {
+            getOutput().printf("Updated the name in %s.%n", formatRows(counts.updatedCount()));
+        }
+        if (counts.skippedCount() > 0) {
+            String reason = switch (subject) {
+                case PRODUCTS, ACCOUNTS -> "imported before; the values at the hubs are unchanged";
+                case STOCK -> "counted or imported before; the values at the hubs are unchanged";
+                case DEMAND -> "with an unknown item or store";
+            };
+            getOutput().printf("Skipped %s %s.%n", formatRows(counts.skippedCount()), reason);
+        }
+        if (counts.differingCount() > 0) {
+            getOutput()
+                    .printf(
+                            "%s differed from the hubs in %s. A count or an adjustment changes stock.%n",
+                            formatRows(counts.differingCount()),
+                            updatesNames
+                                    ? "unit or imported stock"
+                                    : "name, unit or imported stock. --update changes names");
+        }
     }
 
     private void printReport(Report report) {
@@ -126,15 +170,11 @@ final class ImportCommand extends BaseCommand {
                             formatRows(report.rowCount), subject);
             if (subject == CsvImport.Subject.ACCOUNTS && !hubOptions.isGiven()) {
                 getOutput().println("To check each home_store too, add --dir or --url.");
+            } else if (subject == CsvImport.Subject.STOCK && !hubOptions.isGiven()) {
+                getOutput().println("To check each store and sku too, add --dir or --url.");
             }
         } else {
-            getOutput().printf("Imported %s of %s.%n", formatRows(report.appliedCount), subject);
-        }
-        if (report.skippedCount > 0) {
-            String reason = subject == CsvImport.Subject.DEMAND
-                    ? "with an unknown item or store"
-                    : "imported before; the values at the hubs are unchanged";
-            getOutput().printf("Skipped %s %s.%n", formatRows(report.skippedCount), reason);
+            printCounts(report.counts);
         }
         if (report.duplicateCount > 0) {
             getOutput().printf("Skipped %s repeated within the file.%n", formatRows(report.duplicateCount));

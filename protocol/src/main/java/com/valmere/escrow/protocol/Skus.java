@@ -1,6 +1,8 @@
 package com.valmere.escrow.protocol;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The identity of a stock-keeping unit: its text, except that all spellings of one GTIN are equal. */
 public final class Skus {
@@ -15,6 +17,18 @@ public final class Skus {
         int length = sku.length();
         boolean isShortGtin = isShortGtinLength(length) && isAllDigits(sku);
         return isShortGtin ? "0".repeat(GTIN_LENGTH - length) + sku : sku;
+    }
+
+    /**
+     * Returns the canonical skus under which to look {@code sku} up, in order: its own, and then those of the other
+     * forms of its UPC. They cannot share one canonical sku, which fixes the shard of an existing item, and because an
+     * 8 digit sku may be an item of its own.
+     */
+    public static List<String> listLookupSkus(String sku) {
+        return Stream.concat(Stream.of(sku), Barcodes.listUpcForms(sku).stream())
+                .map(Skus::canonicalize)
+                .distinct()
+                .toList();
     }
 
     public static boolean isShortGtinLength(int length) {

@@ -107,6 +107,7 @@ class OpenApiTest {
         checker.checkExchange(hubs, "PUT", "/v1/stores/{store}", null, 200);
         checkImport("products", Map.of("sku", sku, "name", "Pen", "unit", "each", "stock", 1));
         checkImport("accounts", Map.of("account", account, "points", 1, "home_store", STORE));
+        checkImport("stock", Map.of("store", STORE, "sku", sku, "stock", 12));
         checkImport("demand", Map.of("store", STORE, "sku", sku, "units_per_day", 2.5));
     }
 

@@ -18,6 +18,9 @@ public record HubClient(ApiClient api) {
     private static final Duration PROPAGATION_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration SESSION_EXPIRY_TIMEOUT = Duration.ofSeconds(20);
 
+    /** An allocation pass, its recalls, the pass after their releases, and its grants. */
+    private static final int REALLOCATION_STEP_COUNT = 4;
+
     public record RebuiltStore(int store, long archivedPosition, long mergedPosition, long restartPosition) {}
 
     public record Account(String account, long balance, long debt) {}
@@ -81,9 +84,9 @@ public record HubClient(ApiClient api) {
                 .flatMap(page -> page.required(listName).valueStream());
     }
 
-    /** Creates the item {@code sku}, or changes its {@code fields}. */
+    /** Changes the {@code fields} of the item with exactly this {@code sku}, or creates it if they include a name. */
     public void putItem(String sku, Map<String, ?> fields) {
-        api.sendRequest("PUT", getItemPath(sku), fields).requireSuccess();
+        api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true", fields).requireSuccess();
     }
 
     /** Posts an adjustment with the given {@code fields}: quantity, reason and optionally allocation. */
@@ -98,6 +101,13 @@ public record HubClient(ApiClient api) {
             throw new CommandException("the change is saved, but " + countLaggingStores()
                     + " connected stores have not applied it after " + PROPAGATION_TIMEOUT.toMinutes()
                     + " minutes. Check their links and logs.");
+        }
+    }
+
+    /** Returns once the connected stores hold the slices that follow from a change of their stock records. */
+    public void waitForReallocation() {
+        for (int step = 0; step < REALLOCATION_STEP_COUNT; step++) {
+            waitForPropagation();
         }
     }
 

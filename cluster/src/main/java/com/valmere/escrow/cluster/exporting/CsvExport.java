@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.exporting;
 
+import com.valmere.escrow.cluster.SpreadsheetText;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.hub.api.QueryParameters;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -7,9 +8,9 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.Iterator;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes the ledger's balances as CSV that a spreadsheet opens without running a formula, rounding an identifier or
@@ -18,17 +19,9 @@ import tools.jackson.databind.JsonNode;
 public final class CsvExport {
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-    /** Text that a spreadsheet would take for a formula, also after leading white space or full-width. */
-    private static final Pattern FORMULA = Pattern.compile("(?U)\\s*[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20']");
-
-    /** Text that a spreadsheet would take for a number or a date, losing leading zeros and digits beyond the 15th. */
-    private static final Pattern NUMBER = Pattern.compile("\\s*[\\d.][\\d.,:/\\-\\s]*+([eE][+-]?\\d+)?");
-
-    /** A formula after a separator of another locale, at which a spreadsheet may start a new cell. */
-    private static final Pattern EMBEDDED_FORMULA = Pattern.compile("(?<=[;\\t])(?=[\\s\"]*[=+\\-@])");
-
     public enum Subject {
         PRODUCTS,
+        STOCK,
         ACCOUNTS,
         GIFT_CARDS
     }
@@ -45,6 +38,7 @@ public final class CsvExport {
                         "sku,name,unit,on_hand,debt,sold,held,compensated,imported,adjusted,blocked",
                         output,
                         protectsText);
+            case STOCK -> writeRows(streamStock(hubs), "store,sku,stock,held,exclusive", output, protectsText);
             case ACCOUNTS ->
                 writeRows(
                         streamBalances(hubs, "account"),
@@ -68,20 +62,20 @@ public final class CsvExport {
             JsonNode row = iterator.next();
             csv.writeRecord(columns.stream()
                     .map(row::required)
-                    .map(value -> protectsText && value.isString() ? protectText(value.asString()) : value.asString())
+                    .map(value -> protectsText && value.isString()
+                            ? SpreadsheetText.protectText(value.asString())
+                            : value.asString())
                     .toList());
         }
         csv.flush();
         return rowCount;
     }
 
-    /** An apostrophe makes a spreadsheet keep the cell as text. */
-    static String protectText(String text) {
-        boolean needsPrefix =
-                FORMULA.matcher(text).lookingAt() || NUMBER.matcher(text).matches();
-        boolean hasSeparator = text.indexOf(';') >= 0 || text.indexOf('\t') >= 0;
-        return (needsPrefix ? "'" : "")
-                + (hasSeparator ? EMBEDDED_FORMULA.matcher(text).replaceAll("'") : text);
+    private static Stream<JsonNode> streamStock(HubClient hubs) {
+        return hubs.listStores().stream()
+                .flatMap(store -> hubs.streamList(
+                                "/v1/stores/" + store.store() + "/stock", "stock", QueryParameters.MAX_LIMIT)
+                        .map(row -> ((ObjectNode) row).put("store", store.store())));
     }
 
     private static Stream<JsonNode> streamBalances(HubClient hubs, String kind) {

@@ -8,8 +8,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Loyalty accounts with their opening points. Primitive columns hold 12 million of them in 500 MB. */
+/** Loyalty accounts with their opening points. Primitive columns hold 12 million of them in 550 MB. */
 final class AccountTable implements ImportTable {
     private static final int NO_HOME_STORE = 0;
 
@@ -21,6 +23,7 @@ final class AccountTable implements ImportTable {
     private final LongArrayList keys = new LongArrayList();
     private final LongArrayList points = new LongArrayList();
     private final IntArrayList homeStores = new IntArrayList();
+    private final IntArrayList extraFieldsHashes = new IntArrayList();
     private final IntArrayList lineNumbers = new IntArrayList();
     private final Long2IntOpenHashMap rowIndexesByKey = new Long2IntOpenHashMap();
 
@@ -31,39 +34,40 @@ final class AccountTable implements ImportTable {
         rowIndexesByKey.defaultReturnValue(-1);
     }
 
+    /** The second header is that of {@code export accounts}. */
     @Override
-    public List<String> getColumns() {
-        return List.of("account", "points", "home_store");
+    public List<List<String>> listHeaders() {
+        return List.of(List.of("account", "points", "home_store"), List.of("account", "is_parked", "balance"));
     }
 
     @Override
-    public boolean addRow(CsvRow row) {
+    public void addRow(CsvRow row) {
         String account = row.getIdentifier("account");
         if (!Keys.isValidAccount(account)) {
             throw row.createError("account", "must be 1 to " + Keys.MAX_ACCOUNT_LENGTH + " digits.");
         }
         long key = Keys.ofAccount(account);
-        long rowPoints = row.getInteger("points", 0, Limits.MAX_BALANCE);
-        int homeStore = row.getText("home_store").isEmpty()
-                ? NO_HOME_STORE
-                : (int) row.getInteger("home_store", 1, Limits.MAX_STORE_COUNT);
-        if (homeStore != NO_HOME_STORE && !isKnownStore.test(homeStore)) {
-            throw row.createError(
-                    "home_store", "is not a store of this chain. Open it first, or leave the cell empty.");
+        boolean isExport = row.hasColumn("balance");
+        if (isExport && Boolean.parseBoolean(row.getText("is_parked"))) {
+            throw row.createError("is_parked", "marks points of an account that was never created. Remove the row.");
         }
+        long rowPoints = row.getInteger(isExport ? "balance" : "points", 0, Limits.MAX_BALANCE);
+        int homeStore = isExport || row.getText("home_store").isEmpty() ? NO_HOME_STORE : readHomeStore(row);
 
         int firstIndex = rowIndexesByKey.putIfAbsent(key, keys.size());
         if (firstIndex >= 0) {
-            if (points.getLong(firstIndex) != rowPoints || homeStores.getInt(firstIndex) != homeStore) {
+            if (points.getLong(firstIndex) != rowPoints
+                    || homeStores.getInt(firstIndex) != homeStore
+                    || extraFieldsHashes.getInt(firstIndex) != row.hashExtraFields()) {
                 throw row.createConflictError("account", lineNumbers.getInt(firstIndex));
             }
-            return false;
+            return;
         }
         keys.add(key);
         points.add(rowPoints);
         homeStores.add(homeStore);
-        lineNumbers.add(Math.toIntExact(row.getLineNumber()));
-        return true;
+        extraFieldsHashes.add(row.hashExtraFields());
+        lineNumbers.add(row.getLineNumber());
     }
 
     @Override
@@ -72,13 +76,31 @@ final class AccountTable implements ImportTable {
     }
 
     @Override
-    public Record getRow(int rowIndex) {
+    public List<Record> listFirstRows(int limit) {
+        return IntStream.range(0, keys.size())
+                .limit(limit)
+                .mapToObj(this::getRow)
+                .toList();
+    }
+
+    @Override
+    public Stream<Record> streamPartition(int partition, int partitionCount) {
+        return IntStream.range(0, keys.size())
+                .filter(rowIndex -> Keys.getShard(keys.getLong(rowIndex), partitionCount) == partition)
+                .mapToObj(this::getRow);
+    }
+
+    private Record getRow(int rowIndex) {
         return new Account(
                 Keys.formatAccount(keys.getLong(rowIndex)), points.getLong(rowIndex), homeStores.getInt(rowIndex));
     }
 
-    @Override
-    public int getShard(int rowIndex, int shardCount) {
-        return Keys.getShard(keys.getLong(rowIndex), shardCount);
+    private int readHomeStore(CsvRow row) {
+        int homeStore = (int) row.getInteger("home_store", 1, Limits.MAX_STORE_COUNT);
+        if (!isKnownStore.test(homeStore)) {
+            throw row.createError(
+                    "home_store", "is not a store of this chain. Open it first, or leave the cell empty.");
+        }
+        return homeStore;
     }
 }

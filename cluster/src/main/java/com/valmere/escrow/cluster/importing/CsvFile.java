@@ -13,7 +13,6 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Reads a table as spreadsheets save it: with a byte-order mark, any usual separator, title rows above the header,
@@ -28,21 +27,24 @@ public record CsvFile(String name, InputStream input, Charset charset) {
     private static final int MAX_ERROR_COUNT = 20;
 
     /**
-     * Passes each data row to {@code rowHandler}, which throws {@link InvalidRowException} to reject it. Throws a
-     * {@link CommandException} that lists the first rejected rows, if there is any.
+     * Adds each data row to {@code table}, and returns their number. Throws a {@link CommandException} that lists the
+     * first rejected rows, if there is any.
      */
-    void readRows(List<String> columns, Consumer<CsvRow> rowHandler) throws IOException {
+    int readRows(ImportTable table) throws IOException {
         BufferedInputStream buffered = new BufferedInputStream(input);
         buffered.mark(HEADER_SEARCH_SIZE_BYTES);
-        CsvHeader header = findHeader(buffered.readNBytes(HEADER_SEARCH_SIZE_BYTES), columns);
+        CsvHeader header = findHeader(buffered.readNBytes(HEADER_SEARCH_SIZE_BYTES), table.listHeaders());
         buffered.reset();
 
         List<String> errors = new ArrayList<>();
+        int rowCount = 0;
         try (CsvReader<CsvRecord> reader = openReader(buffered, header.separator())) {
+            table.checkHeader(header);
             for (CsvRecord record : reader) {
                 try {
                     if (header.isDataRow(record)) {
-                        rowHandler.accept(new CsvRow(header, record));
+                        table.addRow(new CsvRow(header, record));
+                        rowCount++;
                     }
                 } catch (InvalidRowException e) {
                     errors.add(e.getMessage());
@@ -52,6 +54,13 @@ public record CsvFile(String name, InputStream input, Charset charset) {
                     break;
                 }
             }
+            table.finishRows(error -> {
+                if (errors.size() < MAX_ERROR_COUNT) {
+                    errors.add(error.getMessage());
+                }
+            });
+        } catch (InvalidRowException e) {
+            errors.add(e.getMessage());
         } catch (CsvParseException e) {
             errors.add(e.getMessage()
                     + (e.getCause() == null ? "" : ": " + e.getCause().getMessage())
@@ -61,27 +70,30 @@ public record CsvFile(String name, InputStream input, Charset charset) {
             throw new CommandException(
                     name + " is invalid, so nothing was imported:\n  " + String.join("\n  ", errors));
         }
+        return rowCount;
     }
 
-    /** The header is the first row that has every column under some separator. */
-    private CsvHeader findHeader(byte[] start, List<String> columns) throws IOException {
+    /** The header is the first row that has every column of one of {@code headers} under some separator. */
+    private CsvHeader findHeader(byte[] start, List<List<String>> headers) throws IOException {
         CsvHeader closest = null;
         for (char separator : SEPARATORS) {
             try (CsvReader<CsvRecord> reader = openReader(new ByteArrayInputStream(start), separator)) {
                 for (CsvRecord record : reader) {
-                    CsvHeader candidate = CsvHeader.matchColumns(record, separator, columns);
-                    if (candidate.listMissingColumns().isEmpty()) {
-                        return candidate.requireDistinctColumns(name);
-                    }
-                    if (closest == null || candidate.isCloserThan(closest)) {
-                        closest = candidate;
+                    for (List<String> columns : headers) {
+                        CsvHeader candidate = CsvHeader.matchColumns(record, separator, columns);
+                        if (candidate.listMissingColumns().isEmpty()) {
+                            return candidate.requireDistinctColumns(name);
+                        }
+                        if (closest == null || candidate.isCloserThan(closest)) {
+                            closest = candidate;
+                        }
                     }
                 }
             } catch (CsvParseException _) {
                 // Under another separator than the file's, quoted fields are malformed.
             }
         }
-        throw new CommandException(name + " has no header with the columns " + String.join(",", columns)
+        throw new CommandException(name + " has no header with the columns " + String.join(",", headers.getFirst())
                 + Optional.ofNullable(closest)
                         .map(header -> ". Line " + header.lineNumber() + " lacks: "
                                 + String.join(", ", header.listMissingColumns()))

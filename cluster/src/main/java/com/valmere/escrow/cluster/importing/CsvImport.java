@@ -1,16 +1,16 @@
 package com.valmere.escrow.cluster.importing;
 
 import com.valmere.escrow.cluster.ParallelTasks;
+import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.HubClient;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import com.valmere.escrow.hub.api.ImportCounts;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -18,14 +18,15 @@ import tools.jackson.databind.JsonNode;
 /**
  * A CSV file that was validated as a whole, and can be sent to the hubs.
  *
- * <p>The hubs skip an item or an account that exists, so an interrupted import is completed by running it again.
+ * <p>The hubs skip a row that they have, so an interrupted import is completed by running it again.
  */
-public final class CsvImport {
+public final class CsvImport implements Closeable {
     private static final int BATCH_ROW_COUNT = 10_000;
     private static final int PARALLEL_REQUEST_COUNT = 8;
 
     public enum Subject {
         PRODUCTS,
+        STOCK,
         ACCOUNTS,
         DEMAND;
 
@@ -35,30 +36,23 @@ public final class CsvImport {
         }
     }
 
-    /** {@code skippedCount} counts existing items or accounts, and demand of an unknown item or store. */
-    public record Result(long appliedCount, long skippedCount) {}
-
-    private record Batch(int number, IntList rowIndexes) {}
-
     private final Subject subject;
     private final ImportTable table;
     private int duplicateCount;
 
-    private CsvImport(Subject subject, IntPredicate isKnownStore) {
+    public CsvImport(Subject subject, ChainKeys chainKeys) throws IOException {
         this.subject = subject;
         this.table = switch (subject) {
             case PRODUCTS -> new ProductTable();
-            case ACCOUNTS -> new AccountTable(isKnownStore);
-            case DEMAND -> new DemandTable();
+            case STOCK -> StoreItemTable.ofStock(chainKeys);
+            case ACCOUNTS -> new AccountTable(chainKeys.isKnownStore());
+            case DEMAND -> StoreItemTable.ofDemand();
         };
     }
 
-    /** Reads and validates all of {@code file}, without contacting a hub. */
-    public static CsvImport readFile(Subject subject, CsvFile file, IntPredicate isKnownStore) throws IOException {
-        CsvImport csvImport = new CsvImport(subject, isKnownStore);
-        file.readRows(
-                csvImport.table.getColumns(), row -> csvImport.duplicateCount += csvImport.table.addRow(row) ? 0 : 1);
-        return csvImport;
+    /** Reads and validates all of {@code file}, without contacting a hub. Call it once. */
+    public void readFile(CsvFile file) throws IOException {
+        duplicateCount = file.readRows(table) - table.getRowCount();
     }
 
     /** Returns the number of distinct rows. */
@@ -71,55 +65,57 @@ public final class CsvImport {
         return duplicateCount;
     }
 
-    /** Returns the distinct rows, as the hub API takes them. */
-    public Stream<Record> streamRows() {
-        return IntStream.range(0, getRowCount()).mapToObj(table::getRow);
+    /** Returns the first distinct rows, as the hub API takes them. */
+    public List<Record> listFirstRows(int limit) {
+        return limit > 0 ? table.listFirstRows(limit) : List.of();
     }
 
     /**
      * Returns when the connected stores hold their slices.
      *
+     * @param updatesNames whether existing products take the names in the file
      * @param progressListener gets the row count of each saved batch, from several threads
      */
-    public Result uploadRows(HubClient hubs, IntConsumer progressListener) {
+    public ImportCounts uploadRows(HubClient hubs, boolean updatesNames, IntConsumer progressListener) {
         int shardCount =
                 hubs.api().getJson("/v1/status").required("shard_count").asInt();
-        List<JsonNode> answers = ParallelTasks.mapAll(splitIntoBatches(shardCount), PARALLEL_REQUEST_COUNT, batch -> {
-            List<Record> rows =
-                    batch.rowIndexes.intStream().mapToObj(table::getRow).toList();
-            JsonNode answer = hubs.api()
-                    .withPreferredUrl(batch.number)
-                    .sendRequest("POST", "/v1/imports/" + subject, Map.of("rows", rows))
-                    .requireSuccess();
-            progressListener.accept(rows.size());
-            return answer;
-        });
-        hubs.waitForPropagation();
-        return new Result(sumField(answers, "applied_count"), sumField(answers, "skipped_count"));
+        int batchesPerShard = getRowCount() / BATCH_ROW_COUNT / shardCount;
+        int partitionCount =
+                shardCount * Math.clamp(batchesPerShard, 1, Math.ceilDiv(PARALLEL_REQUEST_COUNT, shardCount));
+        // A sku that looks altered has passed validation only if the file marks it as text.
+        String query = subject == Subject.PRODUCTS ? "?verbatim=true&update=" + updatesNames : "";
+        List<Integer> partitions =
+                IntStream.rangeClosed(1, partitionCount).boxed().toList();
+        List<ImportCounts> counts = ParallelTasks.mapAll(
+                partitions,
+                PARALLEL_REQUEST_COUNT,
+                partition -> uploadPartition(
+                        hubs.api().withPreferredUrl(partition - 1),
+                        query,
+                        table.streamPartition(partition, partitionCount),
+                        progressListener));
+        if (subject == Subject.STOCK) {
+            hubs.waitForReallocation();
+        } else {
+            hubs.waitForPropagation();
+        }
+        return counts.stream().reduce(ImportCounts.ZERO, ImportCounts::addCounts);
     }
 
-    /** Gives each batch the rows of one shard, so that it is one Raft command, and interleaves the shards. */
-    private List<Batch> splitIntoBatches(int shardCount) {
-        List<IntList> rowsByShard =
-                Stream.<IntList>generate(IntArrayList::new).limit(shardCount).toList();
-        for (int rowIndex = 0; rowIndex < getRowCount(); rowIndex++) {
-            rowsByShard.get(table.getShard(rowIndex, shardCount) - 1).add(rowIndex);
-        }
-        List<Batch> batches = new ArrayList<>();
-        for (int start = 0; start < getRowCount(); start += BATCH_ROW_COUNT) {
-            for (IntList rows : rowsByShard) {
-                if (start < rows.size()) {
-                    batches.add(new Batch(
-                            batches.size(), rows.subList(start, Math.min(rows.size(), start + BATCH_ROW_COUNT))));
-                }
-            }
-        }
-        return batches;
+    @Override
+    public void close() throws IOException {
+        table.close();
     }
 
-    private static long sumField(List<JsonNode> answers, String field) {
-        return answers.stream()
-                .mapToLong(answer -> answer.required(field).asLong())
-                .sum();
+    private ImportCounts uploadPartition(
+            ApiClient api, String query, Stream<Record> rows, IntConsumer progressListener) {
+        return rows.gather(Gatherers.windowFixed(BATCH_ROW_COUNT))
+                .map(batch -> {
+                    JsonNode response = api.sendRequest("POST", "/v1/imports/" + subject + query, Map.of("rows", batch))
+                            .requireSuccess();
+                    progressListener.accept(batch.size());
+                    return ImportCounts.ofJson(response);
+                })
+                .reduce(ImportCounts.ZERO, ImportCounts::addCounts);
     }
 }

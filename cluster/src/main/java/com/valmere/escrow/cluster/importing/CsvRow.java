@@ -1,22 +1,19 @@
 package com.valmere.escrow.cluster.importing;
 
+import com.valmere.escrow.cluster.SpreadsheetText;
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Skus;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Reads typed values from one data row. Where a value has two readings, it is rejected and never guessed. */
 record CsvRow(CsvHeader header, CsvRecord record) {
-    private static final int MAX_QUOTED_VALUE_LENGTH = 80;
     private static final int MAX_PLAIN_DIGIT_COUNT = 18;
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-    private static final String TEXT_FORMAT_ADVICE =
-            "Format the column as text, restore its values from their source, and save the file again.";
 
-    /** "1E5" may be a real sku, but no spreadsheet writes an exponent without a sign or a fraction. */
-    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+[eE][+-]?|[eE]\\+)\\d+");
-
-    private static final Pattern FORMATTED_BARCODE = Pattern.compile("\\d{8,}[.,]0+|\\d{1,3}([.,]\\d{3}){3,}");
     /** One comma or period before three digits separates thousands in one locale, and decimals in another. */
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 
@@ -25,8 +22,21 @@ record CsvRow(CsvHeader header, CsvRecord record) {
     private static final Pattern EXPONENT_NUMBER = Pattern.compile("\\d([.,]\\d{1,30})?[eE][+-]?\\d{1,3}");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("\\d{1,30}([.,]\\d{1,30})?|[.,]\\d{1,30}");
 
-    long getLineNumber() {
-        return record.getStartingLineNumber();
+    int getLineNumber() {
+        return Math.toIntExact(record.getStartingLineNumber());
+    }
+
+    boolean hasColumn(String column) {
+        return header.columns().contains(column);
+    }
+
+    /** Hashes the fields that are not imported. Rows that differ in one, such as a shelf, are not repeats. */
+    int hashExtraFields() {
+        int hash = 0;
+        for (int index : header.extraFieldIndexes()) {
+            hash = HashCommon.murmurHash3(hash) + stripSpaces(getField(index)).hashCode();
+        }
+        return hash;
     }
 
     /** Returns the value without surrounding spaces, or "" if the row is too short. */
@@ -41,28 +51,22 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         return text;
     }
 
-    /** Returns a sku or an account number, and rejects one that a spreadsheet has turned into a number. */
+    /** Returns a sku or an account number. Rejects one that looks altered, unless the cell marks it as text. */
     String getIdentifier(String column) {
-        String text = getText(column);
-        if (text.length() > 3 && text.startsWith("=\"") && text.endsWith("\"")) {
-            // The formula with which exports protect leading zeros.
-            text = text.substring(2, text.length() - 1);
-        } else if (text.startsWith("'") && Skus.isAllDigits(text.substring(1))) {
-            // The prefix with which people, and our own export, do the same.
-            text = text.substring(1);
-        }
+        String cell = getText(column);
+        // Other programs' exports protect leading zeros with this formula.
+        boolean isFormula = cell.length() > 2 && cell.startsWith("=\"") && cell.endsWith("\"");
+        String text =
+                isFormula ? stripSpaces(cell.substring(2, cell.length() - 1)) : SpreadsheetText.unprotectText(cell);
         if (text.isEmpty()) {
             throw createError(column, "is empty. Fill it in, or remove the row if it is a total or a note.");
         }
-        if (Skus.isAllDigits(text)) {
-            return text;
-        }
-        if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
+        Optional<String> defect = text.equals(cell) ? Identifiers.findDefect(text) : Optional.empty();
+        if (defect.isPresent()) {
             throw createError(
-                    column, "is in scientific notation, so a spreadsheet has lost its digits. " + TEXT_FORMAT_ADVICE);
-        }
-        if (FORMATTED_BARCODE.matcher(text).matches()) {
-            throw createError(column, "was formatted as a number. " + TEXT_FORMAT_ADVICE);
+                    column,
+                    defect.get() + ". Format the column as text and restore its values, or, if this value is right,"
+                            + " put an apostrophe before it.");
         }
         return text;
     }
@@ -113,15 +117,11 @@ record CsvRow(CsvHeader header, CsvRecord record) {
     }
 
     InvalidRowException createError(String column, String reason) {
-        String value = getField(column).replaceAll("\\p{Cntrl}", " ");
-        String excerpt =
-                value.length() > MAX_QUOTED_VALUE_LENGTH ? value.substring(0, MAX_QUOTED_VALUE_LENGTH) + "..." : value;
-        return new InvalidRowException(
-                "line " + getLineNumber() + ", column " + column + ", value \"" + excerpt + "\": " + reason);
+        return new InvalidRowException(getLineNumber(), column, getField(column), reason);
     }
 
     InvalidRowException createConflictError(String column, long firstLineNumber) {
-        return createError(column, "is also on line " + firstLineNumber + ", with other values. Keep one of the rows.");
+        return InvalidRowException.ofConflict(getLineNumber(), column, getField(column), firstLineNumber);
     }
 
     private BigDecimal parseMagnitude(String column, String text) {
@@ -149,7 +149,10 @@ record CsvRow(CsvHeader header, CsvRecord record) {
     }
 
     private String getField(String column) {
-        int index = header.getFieldIndex(column);
+        return getField(header.getFieldIndex(column));
+    }
+
+    private String getField(int index) {
         return index < record.getFieldCount() ? record.getField(index) : "";
     }
 

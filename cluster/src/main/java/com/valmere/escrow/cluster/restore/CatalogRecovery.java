@@ -41,7 +41,8 @@ public final class CatalogRecovery {
                                 .filter(sku -> Skus.getShard(sku, shardCount) == shard)
                                 .toList()))
                 .toList();
-        ParallelTasks.runAll(missingByShard, shardCount, skus -> skus.forEach(sku -> hubs.putItem(sku, Map.of())));
+        ParallelTasks.runAll(
+                missingByShard, shardCount, skus -> skus.forEach(sku -> hubs.putItem(sku, Map.of("name", ""))));
         return missingByShard.stream().flatMap(List::stream).toList();
     }
 

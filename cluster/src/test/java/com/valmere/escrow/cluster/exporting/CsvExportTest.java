@@ -2,6 +2,7 @@ package com.valmere.escrow.cluster.exporting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.cluster.SpreadsheetText;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -18,18 +19,18 @@ class CsvExportTest {
     @ValueSource(
             strings = {"=1+1", "+1", "-2+3", "@SUM(A1)", "  =A1", "\uFF1DA1", "007", "4006381333931", "12E5", "3-4"})
     void prefixesTextThatASpreadsheetWouldInterpret(String text) {
-        assertThat(CsvExport.protectText(text)).isEqualTo("'" + text);
+        assertThat(SpreadsheetText.protectText(text)).isEqualTo("'" + text);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "Milk 3.5%", "7up", "SKU-1", "a=b"})
     void keepsOrdinaryText(String text) {
-        assertThat(CsvExport.protectText(text)).isEqualTo(text);
+        assertThat(SpreadsheetText.protectText(text)).isEqualTo(text);
     }
 
     @Test
     void protectsAFormulaAfterASemicolon() {
-        assertThat(CsvExport.protectText("Milk;=1+1; fresh")).isEqualTo("Milk;'=1+1; fresh");
+        assertThat(SpreadsheetText.protectText("Milk;=1+1; fresh")).isEqualTo("Milk;'=1+1; fresh");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CsvImportTest {
+    private static final Set<String> UNKNOWN_SKUS = Set.of("absent", "00000004252614");
     private static final String HEADER = "sku,name,unit,stock\n";
     private static final String CLEAN_FILE = HEADER + "012345678905,\"Café, ground\",each,1200\nB-2,Gouda,gram,0\n";
     private static final List<String> EXPECTED_PRODUCTS = List.of(
@@ -155,12 +157,12 @@ class CsvImportTest {
     }
 
     private static List<String> readRows(Subject subject, byte[] content, Charset charset) throws IOException {
-        return CsvImport.readFile(
-                        subject,
-                        new CsvFile("test.csv", new ByteArrayInputStream(content), charset),
-                        store -> store <= 2)
-                .streamRows()
-                .map(Json.MAPPER::writeValueAsString)
-                .toList();
+        try (CsvImport rows =
+                new CsvImport(subject, new ChainKeys(store -> store <= 2, sku -> !UNKNOWN_SKUS.contains(sku)))) {
+            rows.readFile(new CsvFile("test.csv", new ByteArrayInputStream(content), charset));
+            return rows.listFirstRows(Integer.MAX_VALUE).stream()
+                    .map(Json.MAPPER::writeValueAsString)
+                    .toList();
+        }
     }
 }

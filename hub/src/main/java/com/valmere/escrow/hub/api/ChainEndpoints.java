@@ -43,7 +43,12 @@ final class ChainEndpoints {
             new Counter("state_size_bytes", LedgerSummary::getStateSizeBytes));
 
     /** {@code isUniform} is false after an update that failed at some shards, and must be repeated. */
-    record Settings(long roamingAllowanceCap, String reclaimPolicy, long storeMemoryLimitBytes, boolean isUniform) {}
+    record Settings(
+            long roamingAllowanceCap,
+            String reclaimPolicy,
+            long storeMemoryLimitBytes,
+            long foundLimit,
+            boolean isUniform) {}
 
     private final Shards shards;
 
@@ -74,6 +79,7 @@ final class ChainEndpoints {
                             settings.getRoamingAllowanceCap(),
                             policy,
                             settings.getStoreMemoryLimitBytes(),
+                            settings.getFoundLimit(),
                             variants.size() == 1));
         });
     }
@@ -92,6 +98,7 @@ final class ChainEndpoints {
                         Field.RECLAIM_POLICY,
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
                                 ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
+                .allowField(Field.FOUND_LIMIT, json -> settings.setFoundLimit(json.readInteger(0, Limits.MAX_QUANTITY)))
                 .readBody(request.getBody());
         return shards.callAll(shard ->
                         shards.submitFenced(shard, LedgerCommand.newBuilder().setUpdateSettings(settings), request))

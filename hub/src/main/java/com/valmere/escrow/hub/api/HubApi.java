@@ -24,6 +24,7 @@ public final class HubApi {
         new StoreEndpoints(shards, router, archivedPositions).registerRoutes(routes);
         new ImportEndpoints(context.loop(), shards).registerRoutes(routes);
         new CompensationEndpoint(new Pages(shards)).registerRoutes(routes);
+        new RecountEndpoint(new Pages(shards)).registerRoutes(routes);
         new ActionEndpoints(shards).registerRoutes(routes);
         new ChainEndpoints(shards).registerRoutes(routes);
         ConsoleEndpoints.registerRoutes(routes);

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
@@ -14,19 +15,19 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Loads batches of products, accounts and demand. A batch is validated whole, but its commands commit one by one;
+ * Loads batches of products, stock, accounts and demand. A batch is validated whole, but its commands commit one by one;
  * repeating a batch after a failure is safe, because the ledger skips the rows that it has.
  */
 final class ImportEndpoints {
     static final int MAX_CONCURRENT_IMPORT_COUNT = 16;
-
-    record ImportCounts(int appliedCount, int skippedCount) {}
 
     private final EventLoop loop;
     private final Shards shards;
@@ -38,28 +39,68 @@ final class ImportEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        addRoute(routes, "/v1/imports/products", ImportParser::parseProducts);
-        addRoute(routes, "/v1/imports/accounts", ImportParser::parseAccounts);
-        addRoute(routes, "/v1/imports/demand", ImportParser::parseDemand);
+        routes.add("POST", "/v1/imports/products", Routes.Access.ADMIN, request -> {
+            boolean updatesNames = request.getBooleanParameter("update");
+            boolean isVerbatim = request.getBooleanParameter("verbatim");
+            return importBatch(request, (parser, body) -> parser.parseProducts(body, updatesNames, isVerbatim));
+        });
+        routes.add(
+                "POST",
+                "/v1/imports/stock",
+                Routes.Access.ADMIN,
+                request -> importBatch(request, ImportParser::parseStock));
+        routes.add(
+                "POST",
+                "/v1/imports/accounts",
+                Routes.Access.ADMIN,
+                request -> importBatch(request, ImportParser::parseAccounts));
+        routes.add(
+                "POST",
+                "/v1/imports/demand",
+                Routes.Access.ADMIN,
+                request -> importBatch(request, ImportParser::parseDemand));
     }
 
-    private void addRoute(Routes routes, String path, BiFunction<ImportParser, byte[], Batch> parse) {
-        routes.add("POST", path, Routes.Access.ADMIN, request -> {
-            if (runningImportCount == MAX_CONCURRENT_IMPORT_COUNT) {
-                throw Problem.ofOverload("this node already runs " + runningImportCount + " import requests");
-            }
-            runningImportCount++;
-            byte[] body = request.getBody();
-            return loop.runInBackground(() -> parse.apply(new ImportParser(shards.count()), body))
-                    .thenCompose(
-                            batch -> checkHomeStores(batch).thenCompose(_ -> submitCommands(batch.commands(), request)))
-                    .whenComplete((_, _) -> runningImportCount--);
+    private CompletableFuture<HttpResponse> importBatch(
+            HttpRequest request, BiFunction<ImportParser, byte[], Batch> parse) {
+        if (runningImportCount == MAX_CONCURRENT_IMPORT_COUNT) {
+            throw Problem.ofOverload("this node already runs " + runningImportCount + " import requests");
+        }
+        runningImportCount++;
+        byte[] body = request.getBody();
+        return prepareBatch(resolvedSkus -> parse.apply(new ImportParser(shards.count(), resolvedSkus), body))
+                .thenCompose(batch -> submitCommands(batch.commands(), request))
+                .whenComplete((_, _) -> runningImportCount--);
+    }
+
+    /** Parses the body again if the ledger knows one of its skus in another form, which may be another shard's. */
+    private CompletableFuture<Batch> prepareBatch(Function<Map<String, String>, Batch> parse) {
+        return loop.runInBackground(() -> parse.apply(Map.of()))
+                .thenCompose(batch -> checkKeys(batch)
+                        .thenCompose(resolvedSkus -> resolvedSkus.entrySet().stream()
+                                        .allMatch(entry -> entry.getKey().equals(entry.getValue()))
+                                ? CompletableFuture.completedFuture(batch)
+                                : loop.runInBackground(() -> parse.apply(resolvedSkus))));
+    }
+
+    /** Checks the stores and items that the ledger must know, and returns the resolved skus. */
+    private CompletableFuture<Map<String, String>> checkKeys(Batch batch) {
+        return checkStores(batch).thenCombine(batch.skuLookup().resolveSkus(shards), (_, resolvedSkus) -> {
+            batch.fieldsBySku().forEach((sku, field) -> {
+                if (!resolvedSkus.containsKey(sku)) {
+                    throw batch.commands().getFirst().command().hasImportItems()
+                            ? SkuLookup.createAlteredSkuProblem(field, sku)
+                            : Problem.ofInvalidField(
+                                    field, "is not an item of this chain: " + Identifiers.describeIdentifier(sku));
+                }
+            });
+            return resolvedSkus;
         });
     }
 
     /** Every shard has a session for every store, so this asks one that the batch needs anyway. */
-    private CompletableFuture<Void> checkHomeStores(Batch batch) {
-        if (batch.firstRowByHomeStore().isEmpty()) {
+    private CompletableFuture<Void> checkStores(Batch batch) {
+        if (batch.fieldsByStore().isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         LedgerQuery query = LedgerQuery.newBuilder()
@@ -71,10 +112,9 @@ final class ImportEndpoints {
                     Set<Integer> stores = result.getSessionsList().stream()
                             .map(SessionView::getStore)
                             .collect(Collectors.toSet());
-                    batch.firstRowByHomeStore().forEach((store, rowIndex) -> {
+                    batch.fieldsByStore().forEach((store, field) -> {
                         if (!stores.contains(store)) {
-                            throw Problem.ofInvalidField(
-                                    "rows[" + rowIndex + "].home_store", "is not a store of this chain");
+                            throw Problem.ofInvalidField(field, "is not a store of this chain");
                         }
                     });
                 });
@@ -84,18 +124,15 @@ final class ImportEndpoints {
         return Futures.awaitAll(commands.stream().map(command -> submitCommand(command, request)))
                 .thenApply(results -> HttpResponse.ofJson(
                         200,
-                        new ImportCounts(
-                                results.stream()
-                                        .mapToInt(CommandResult::getAppliedCount)
-                                        .sum(),
-                                results.stream()
-                                        .mapToInt(CommandResult::getSkippedCount)
-                                        .sum())));
+                        results.stream()
+                                .map(ImportCounts::ofResult)
+                                .reduce(ImportCounts.ZERO, ImportCounts::addCounts)));
     }
 
-    /** Only demand overwrites anything. */
+    /** Only demand and names overwrite anything. */
     private CompletableFuture<CommandResult> submitCommand(ShardCommand command, HttpRequest request) {
         return command.command().hasImportDemand()
+                        || command.command().getImportItems().getUpdatesNames()
                 ? shards.submitFenced(command.shard(), command.command(), request)
                 : shards.submit(command.shard(), command.command());
     }

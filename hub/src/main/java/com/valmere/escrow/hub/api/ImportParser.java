@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.api;
 
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Skus;
@@ -9,9 +10,11 @@ import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.json.StrictJsonReader;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Validates the body of one import request, and divides its rows into commands for their shards. Each command is a few
@@ -21,16 +24,29 @@ final class ImportParser {
     static final int MAX_ROW_COUNT = 20_000;
     private static final int ITEM_ROWS_PER_COMMAND = 400;
     private static final int ACCOUNT_ROWS_PER_COMMAND = 10_000;
-    private static final int DEMAND_ROWS_PER_COMMAND = 4_000;
+    private static final int STORE_ITEM_ROWS_PER_COMMAND = 4_000;
 
     record ShardCommand(int shard, LedgerCommand.Builder command) {}
 
-    /** @param firstRowByHomeStore has, in the order of the rows, the stores that the ledger must know */
-    record Batch(List<ShardCommand> commands, Map<Integer, Integer> firstRowByHomeStore) {}
+    /**
+     * The maps are in the order of the rows.
+     *
+     * @param fieldsByStore the first field that names each store which the ledger must know
+     * @param fieldsBySku the first field that names each item which the ledger must know
+     * @param skuLookup covers those skus, and the ones that the ledger may know in another form
+     */
+    record Batch(
+            List<ShardCommand> commands,
+            Map<Integer, String> fieldsByStore,
+            Map<String, String> fieldsBySku,
+            SkuLookup skuLookup) {}
 
     private final int shardCount;
+    private final Map<String, String> resolvedSkus;
     private final List<ShardCommand> commands = new ArrayList<>();
-    private final Map<Integer, Integer> firstRowByHomeStore = new LinkedHashMap<>();
+    private final Map<Integer, String> fieldsByStore = new LinkedHashMap<>();
+    private final Map<String, String> fieldsBySku = new LinkedHashMap<>();
+    private final Set<String> skus = new HashSet<>();
     private final LedgerCommand.Builder[] openCommands;
     private final int[] rowCounts;
     private int rowCount;
@@ -38,55 +54,76 @@ final class ImportParser {
     // The values of the current row.
     private String sku = "";
     private long accountKey;
-    private long points;
+    private long quantity;
     private int store;
     private double unitsPerDay;
 
-    ImportParser(int shardCount) {
+    /** @param resolvedSkus the replacement of each sku that has one */
+    ImportParser(int shardCount, Map<String, String> resolvedSkus) {
+        this.resolvedSkus = resolvedSkus;
         this.shardCount = shardCount;
         this.openCommands = new LedgerCommand.Builder[shardCount + 1];
         this.rowCounts = new int[shardCount + 1];
     }
 
-    Batch parseProducts(byte[] body) {
+    /** Unless {@code isVerbatim}, a sku that looks altered must be that of an existing item. */
+    Batch parseProducts(byte[] body, boolean updatesNames, boolean isVerbatim) {
         ImportItems.Row.Builder row = ImportItems.Row.newBuilder();
         ObjectReader rowReader = new ObjectReader()
-                .requireField(Field.SKU, json -> row.setSku(json.readText(1, Skus.MAX_LENGTH)))
+                .requireField(Field.SKU, this::readSku)
                 .requireField(Field.NAME, json -> row.setName(json.readText(0, Limits.MAX_TEXT_LENGTH)))
                 .requireField(Field.UNIT, json -> row.setUnit(ItemEndpoints.readUnit(json)))
                 .requireField(Field.STOCK, json -> row.setStock(json.readInteger(0, Limits.MAX_BALANCE)));
-        return parseRows(
-                body,
-                rowReader,
-                () -> addRow(Skus.getShard(row.getSku(), shardCount), ITEM_ROWS_PER_COMMAND)
-                        .getImportItemsBuilder()
-                        .addRows(row.build()));
+        return parseRows(body, rowReader, () -> {
+            if (!isVerbatim && Identifiers.findDefect(sku).isPresent()) {
+                requireKnownSku();
+            }
+            addRow(Skus.getShard(sku, shardCount), ITEM_ROWS_PER_COMMAND)
+                    .getImportItemsBuilder()
+                    .setUpdatesNames(updatesNames)
+                    .addRows(row.setSku(sku).build());
+        });
+    }
+
+    Batch parseStock(byte[] body) {
+        ObjectReader rowReader = new ObjectReader()
+                .requireField(Field.STORE, json -> readKnownStore(json, "store"))
+                .requireField(Field.SKU, this::readSku)
+                .requireField(Field.STOCK, json -> quantity = json.readInteger(0, Limits.MAX_QUANTITY));
+        return parseRows(body, rowReader, () -> {
+            requireKnownSku();
+            addRow(Skus.getShard(sku, shardCount), STORE_ITEM_ROWS_PER_COMMAND)
+                    .getImportStockBuilder()
+                    .addStores(store)
+                    .addSkus(sku)
+                    .addQuantities(quantity);
+        });
     }
 
     Batch parseAccounts(byte[] body) {
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.ACCOUNT, json -> accountKey = json.readAccountKey())
-                .requireField(Field.POINTS, json -> points = json.readInteger(0, Limits.MAX_BALANCE))
-                .allowField(Field.HOME_STORE, this::readHomeStore);
+                .requireField(Field.POINTS, json -> quantity = json.readInteger(0, Limits.MAX_BALANCE))
+                .allowField(Field.HOME_STORE, json -> readKnownStore(json, "home_store"));
         return parseRows(
                 body,
                 rowReader,
                 () -> addRow(Keys.getShard(accountKey, shardCount), ACCOUNT_ROWS_PER_COMMAND)
                         .getImportAccountsBuilder()
                         .addKeys(accountKey)
-                        .addPoints(points)
+                        .addPoints(quantity)
                         .addHomeStores(store));
     }
 
     Batch parseDemand(byte[] body) {
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.STORE, this::readStore)
-                .requireField(Field.SKU, json -> sku = json.readText(1, Skus.MAX_LENGTH))
+                .requireField(Field.SKU, this::readSku)
                 .requireField(Field.UNITS_PER_DAY, json -> unitsPerDay = json.readNumber(0, Limits.MAX_QUANTITY));
         return parseRows(
                 body,
                 rowReader,
-                () -> addRow(Skus.getShard(sku, shardCount), DEMAND_ROWS_PER_COMMAND)
+                () -> addRow(Skus.getShard(sku, shardCount), STORE_ITEM_ROWS_PER_COMMAND)
                         .getImportDemandBuilder()
                         .addStores(store)
                         .addSkus(sku)
@@ -97,9 +134,23 @@ final class ImportParser {
         store = (int) json.readInteger(1, Limits.MAX_STORE_COUNT);
     }
 
-    private void readHomeStore(StrictJsonReader json) {
+    private void readKnownStore(StrictJsonReader json, String fieldName) {
         readStore(json);
-        firstRowByHomeStore.putIfAbsent(store, rowCount - 1);
+        fieldsByStore.computeIfAbsent(store, _ -> formatField(fieldName));
+    }
+
+    private void readSku(StrictJsonReader json) {
+        String text = json.readText(1, Skus.MAX_LENGTH);
+        sku = resolvedSkus.getOrDefault(text, text);
+        skus.add(sku);
+    }
+
+    private void requireKnownSku() {
+        fieldsBySku.computeIfAbsent(sku, _ -> formatField("sku"));
+    }
+
+    private String formatField(String fieldName) {
+        return "rows[" + (rowCount - 1) + "]." + fieldName;
     }
 
     private Batch parseRows(byte[] body, ObjectReader rowReader, Runnable onRow) {
@@ -119,7 +170,8 @@ final class ImportParser {
                             onRow.run();
                         }))
                 .readBody(body);
-        return new Batch(commands, firstRowByHomeStore);
+        skus.removeIf(text -> !fieldsBySku.containsKey(text) && !SkuLookup.hasOtherForms(text));
+        return new Batch(commands, fieldsByStore, fieldsBySku, new SkuLookup(skus, shardCount));
     }
 
     /** Counts one more row for {@code shard}, and returns the command that takes it. */

@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.Unit;
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Skus;
@@ -32,11 +33,14 @@ final class ItemEndpoints {
     private static final long DEFAULT_OVERSELL_LIMIT = -1;
     private static final long ADJUSTMENT_POLL_INTERVAL_MS = 50;
 
-    record Slice(int store, long held, String mode, boolean hasAppliedDirectives) {
+    record Slice(
+            int store, long held, long exclusive, @Nullable Long stock, String mode, boolean hasAppliedDirectives) {
         static Slice of(SliceView view) {
             return new Slice(
                     view.getStore(),
                     view.getHeld(),
+                    view.getExclusive(),
+                    view.hasStock() ? view.getStock() : null,
                     ModeCodec.decodeMode(view.getMode()).getApiName(),
                     view.getHasAppliedDirectives());
         }
@@ -66,9 +70,17 @@ final class ItemEndpoints {
                 "/v1/overcommitted-items",
                 Access.READ,
                 request -> listItems(request, LedgerQuery.Builder::setListOvercommittedItems));
-        routes.add("GET", "/v1/items/{sku}", Access.READ, request -> readItem(request, 200));
+        routes.add(
+                "GET",
+                "/v1/items/{sku}",
+                Access.READ,
+                request -> resolveSku(request).thenCompose(sku -> readItem(request, sku, 200)));
         routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, this::putItem);
-        routes.add("GET", "/v1/items/{sku}/slices", Access.READ, this::listSlices);
+        routes.add(
+                "GET",
+                "/v1/items/{sku}/slices",
+                Access.READ,
+                request -> resolveSku(request).thenCompose(sku -> listSlices(request, sku)));
         routes.add("POST", "/v1/items/{sku}/adjustments", Access.ADMIN, this::adjustItem);
     }
 
@@ -81,8 +93,14 @@ final class ItemEndpoints {
                 .thenApply(page -> page.toResponse("items", ItemDocument::of));
     }
 
-    private CompletableFuture<HttpResponse> readItem(HttpRequest request, int status) {
+    private CompletableFuture<String> resolveSku(HttpRequest request) {
         String sku = QueryParameters.getSku(request);
+        return request.getBooleanParameter("verbatim")
+                ? CompletableFuture.completedFuture(sku)
+                : SkuLookup.resolveSku(shards, sku, QueryParameters.allowsStale(request));
+    }
+
+    private CompletableFuture<HttpResponse> readItem(HttpRequest request, String sku, int status) {
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItem(sku), request)
                 .thenApply(result -> getOnlyItem(result, sku))
                 .thenApply(item ->
@@ -90,8 +108,7 @@ final class ItemEndpoints {
     }
 
     /** Without {@code limit}, lists every store, so that one read gives slices that add up to the item's {@code held}. */
-    private CompletableFuture<HttpResponse> listSlices(HttpRequest request) {
-        String sku = QueryParameters.getSku(request);
+    private CompletableFuture<HttpResponse> listSlices(HttpRequest request, String sku) {
         int after = QueryParameters.getStoreCursor(request);
         long limit = request.getIntegerParameter("limit", 1, QueryParameters.MAX_LIMIT, Limits.MAX_STORE_COUNT);
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItemSlices(sku), request)
@@ -109,7 +126,7 @@ final class ItemEndpoints {
     }
 
     private CompletableFuture<HttpResponse> putItem(HttpRequest request) {
-        PutItem.Builder put = PutItem.newBuilder().setSku(QueryParameters.getSku(request));
+        PutItem.Builder put = PutItem.newBuilder();
         new ObjectReader()
                 .allowField(Field.NAME, json -> put.setName(json.readText(0, Limits.MAX_TEXT_LENGTH)))
                 .allowField(Field.UNIT, json -> put.setUnit(readUnit(json)))
@@ -120,10 +137,30 @@ final class ItemEndpoints {
                 .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
                 .readBody(request.getBody());
         EntityTags.getExpectedVersion(request).ifPresent(put::setExpectedVersion);
-        int shard = getShard(put.getSku());
-        return shards.submitFenced(shard, LedgerCommand.newBuilder().setPutItem(put), request)
-                .thenCompose(result -> propagation.awaitCommand(shard, result))
-                .thenCompose(result -> readItem(request, getStatus(result)));
+        return resolveSku(request)
+                .thenCompose(sku -> checkCreation(put.setSku(sku), request)
+                        .thenCompose(_ -> shards.submitFenced(
+                                getShard(sku), LedgerCommand.newBuilder().setPutItem(put), request))
+                        .thenCompose(result -> propagation.awaitCommand(getShard(sku), result))
+                        .thenCompose(result -> readItem(request, sku, getStatus(result))));
+    }
+
+    /** Fails if {@code put} would create an item by mistake. Items are never removed, so no race defeats the check. */
+    private CompletableFuture<Void> checkCreation(PutItem.Builder put, HttpRequest request) {
+        String sku = put.getSku();
+        boolean isValidNewSku = request.getBooleanParameter("verbatim")
+                || Identifiers.findDefect(sku).isEmpty();
+        if ((put.hasName() && isValidNewSku) || put.hasExpectedVersion()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItem(sku), request)
+                .thenAccept(result -> {
+                    if (result.getItemsCount() == 0) {
+                        throw put.hasName()
+                                ? SkuLookup.createAlteredSkuProblem("sku", sku)
+                                : createUnknownItemProblem(sku, "; only a body with name creates an item");
+                    }
+                });
     }
 
     static int getStatus(CommandResult result) {
@@ -132,14 +169,17 @@ final class ItemEndpoints {
 
     private CompletableFuture<HttpResponse> adjustItem(HttpRequest request) {
         Adjustment adjustment = parseAdjustment(request);
-        int shard = getShard(adjustment.getSku());
         // Within the session timeout, every store has either released its units or been partitioned.
         long deadlineMs =
                 context.loop().getMonotonicTimeMs() + 2 * context.timeouts().sessionTimeoutMs();
         HttpResponse receipt = HttpResponse.ofJson(
                 201, new AdjustmentReceipt(adjustment.getSku(), adjustment.getQuantity(), adjustment.getReason()));
-        return submitUntilDecided(shard, adjustment, deadlineMs)
-                .thenCompose(result -> propagation.awaitCommand(shard, result))
+        return resolveSku(request)
+                .thenCompose(sku -> submitUntilDecided(
+                                getShard(sku),
+                                adjustment.toBuilder().setSku(sku).build(),
+                                deadlineMs)
+                        .thenCompose(result -> propagation.awaitCommand(getShard(sku), result)))
                 .thenApply(
                         result -> result.getIsReplayed() ? receipt.withHeader("Idempotent-Replayed", "true") : receipt);
     }
@@ -194,8 +234,13 @@ final class ItemEndpoints {
 
     private static ItemView getOnlyItem(QueryResult result, String sku) {
         if (result.getItemsCount() == 0) {
-            throw new Problem(404, "unknown_item", "the ledger has no item with sku " + sku);
+            throw createUnknownItemProblem(sku, "");
         }
         return result.getItems(0);
+    }
+
+    private static Problem createUnknownItemProblem(String sku, String advice) {
+        return new Problem(
+                404, "unknown_item", "the ledger has no item with sku " + Identifiers.describeIdentifier(sku) + advice);
     }
 }

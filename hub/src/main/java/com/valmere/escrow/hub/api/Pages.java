@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.api;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -22,6 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class Pages {
     /** Sets the list that a query reads. */
     interface QueryKind extends BiFunction<LedgerQuery.Builder, Page, LedgerQuery.Builder> {}
+
+    /** Sets a list that belongs to one store. */
+    interface StoreQueryKind extends BiFunction<LedgerQuery.Builder, StorePage, LedgerQuery.Builder> {
+        default QueryKind bindStore(int store) {
+            return (query, page) -> apply(
+                    query, StorePage.newBuilder().setStore(store).setPage(page).build());
+        }
+    }
 
     /** An append-only list in each shard, in which ids rise. */
     record RecordList<T>(

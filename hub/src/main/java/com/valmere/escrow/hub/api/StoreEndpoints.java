@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.StoreSliceView;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.json.Field;
@@ -47,6 +48,12 @@ final class StoreEndpoints {
 
     record Slice(String sku, long held) {}
 
+    record StockRecord(String sku, long stock, long held, long exclusive) {
+        static StockRecord of(StoreSliceView view) {
+            return new StockRecord(view.getSku(), view.getStock(), view.getHeld(), view.getExclusive());
+        }
+    }
+
     record StorePage(List<Store> stores, @Nullable Integer next) {}
 
     /** {@code gatewayHub} is null if no shard's current leader has heard from the store. */
@@ -70,6 +77,7 @@ final class StoreEndpoints {
                 Access.READ,
                 request -> readStore(request).thenApply(store -> HttpResponse.ofJson(200, store)));
         routes.add("GET", "/v1/stores/{store}/slices", Access.READ, this::listSlices);
+        routes.add("GET", "/v1/stores/{store}/stock", Access.READ, this::listStock);
         routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
         routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, this::fenceStore);
@@ -88,18 +96,20 @@ final class StoreEndpoints {
     }
 
     private CompletableFuture<HttpResponse> listSlices(HttpRequest request) {
+        return readItemPage(request, LedgerQuery.Builder::setListStoreSlices)
+                .thenApply(page -> page.toResponse("slices", slice -> new Slice(slice.getSku(), slice.getHeld())));
+    }
+
+    private CompletableFuture<HttpResponse> listStock(HttpRequest request) {
+        return readItemPage(request, LedgerQuery.Builder::setListStoreStock)
+                .thenApply(page -> page.toResponse("stock", StockRecord::of));
+    }
+
+    private CompletableFuture<Pages.Result<StoreSliceView>> readItemPage(
+            HttpRequest request, Pages.StoreQueryKind queryKind) {
         return readStore(request)
                 .thenCompose(store -> new Pages(shards)
-                        .readKeys(
-                                request,
-                                (query, page) -> {
-                                    query.getListStoreSlicesBuilder()
-                                            .setStore(store.store())
-                                            .setPage(page);
-                                    return query;
-                                },
-                                QueryResult::getStoreSlicesList))
-                .thenApply(page -> page.toResponse("slices", slice -> new Slice(slice.getSku(), slice.getHeld())));
+                        .readKeys(request, queryKind.bindStore(store.store()), QueryResult::getStoreSlicesList));
     }
 
     private CompletableFuture<Store> readStore(HttpRequest request) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.feed;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.outbox.ActionDocuments;
 import com.valmere.escrow.hub.outbox.ApiValues;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the feed's entries that originate at the hub: imports, adjustments and compensations. */
 record HubEntries(LedgerClient ledger) {
@@ -21,7 +23,14 @@ record HubEntries(LedgerClient ledger) {
 
     record ImportData(String subject, int rowCount, long totalQuantity) {}
 
-    record AdjustmentData(String sku, long quantity, String reason, String idempotencyKey) {}
+    /** {@code store} is present if the shard recorded the effect of that store's count or cancelled find. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record AdjustmentData(
+            String sku,
+            long quantity,
+            String reason,
+            String idempotencyKey,
+            @Nullable Integer store) {}
 
     record Result(List<Entry> entries, boolean hasMore) {}
 
@@ -111,6 +120,10 @@ record HubEntries(LedgerClient ledger) {
 
     private static AdjustmentData describeAdjustment(Adjustment adjustment) {
         return new AdjustmentData(
-                adjustment.getSku(), adjustment.getQuantity(), adjustment.getReason(), adjustment.getIdempotencyKey());
+                adjustment.getSku(),
+                adjustment.getQuantity(),
+                adjustment.getReason(),
+                adjustment.getIdempotencyKey(),
+                adjustment.getStore() == 0 ? null : adjustment.getStore());
     }
 }

@@ -22,10 +22,11 @@ record ItemCommands(
         WatchedKeys watchedKeys,
         Records records,
         DemandTokens demandTokens,
+        Settings settings,
         LedgerClock clock) {
 
-    /** Applies each item's first import row, and skips any later one. */
-    CommandResult.Builder importItems(ImportItems command) {
+    /** Applies each item's first import row, and takes at most the name from a later one. */
+    CommandResult.Builder importItems(ImportItems command, long fencingToken) {
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
             if (item != null && !item.hasFlag(Escrow.Flag.IMPORTED) && !canTakeUnit(item, row.getUnit())) {
@@ -34,7 +35,10 @@ record ItemCommands(
         }
         int firstNewIndex = table.getItemCount();
         int appliedCount = 0;
+        int updatedCount = 0;
+        int differingCount = 0;
         long totalStock = 0;
+        boolean updatesNames = command.getUpdatesNames() && !settings.isVersion1();
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
             if (item == null) {
@@ -44,9 +48,14 @@ record ItemCommands(
                         .setUnit(row.getUnit())
                         .build());
             } else if (item.hasFlag(Escrow.Flag.IMPORTED)) {
+                updatedCount += updatesNames && updateName(item, row, fencingToken) ? 1 : 0;
+                differingCount += differsFromRow(item, row) ? 1 : 0;
                 continue;
             } else {
                 completeLabel(item, row);
+                if (updatesNames) {
+                    updateName(item, row, fencingToken);
+                }
             }
             addImportedStock(item, row.getStock(), item.getIndex() >= firstNewIndex);
             appliedCount++;
@@ -54,7 +63,33 @@ record ItemCommands(
         }
         catalog.publishItems(firstNewIndex);
         records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS, appliedCount, totalStock);
-        return Results.ofImport(command.getRowsCount(), appliedCount);
+        return Results.ofImport(command.getRowsCount() - updatedCount, appliedCount)
+                .setUpdatedCount(updatedCount)
+                .setDifferingCount(differingCount);
+    }
+
+    /** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
+    private boolean updateName(Item item, ImportItems.Row row, long fencingToken) {
+        ItemLabel label = catalog.getLabel(item);
+        if (row.getName().isEmpty() || fencingToken < label.getNameToken()) {
+            return false;
+        }
+        boolean isChanged = !label.getName().equals(row.getName());
+        catalog.setLabel(
+                item,
+                label.toBuilder()
+                        .setName(row.getName())
+                        .setNameToken(fencingToken)
+                        .setVersion(label.getVersion() + (isChanged ? 1 : 0))
+                        .build());
+        return isChanged;
+    }
+
+    private boolean differsFromRow(Item item, ImportItems.Row row) {
+        ItemLabel label = catalog.getLabel(item);
+        return (!row.getName().isEmpty() && !label.getName().equals(row.getName()))
+                || label.getUnit() != row.getUnit()
+                || (row.getStock() != 0 && item.getImported() != row.getStock());
     }
 
     private void addImportedStock(Item item, long stock, boolean isNew) {

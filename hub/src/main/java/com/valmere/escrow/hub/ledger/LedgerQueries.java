@@ -49,6 +49,10 @@ final class LedgerQueries {
         switch (query.getKindCase()) {
             case GET_ITEM -> findItem(query.getGetItem(), this::addItem);
             case GET_ITEM_SLICES -> findItem(query.getGetItemSlices(), this::addItemWithSlices);
+            case FIND_SKUS ->
+                query.getFindSkus().getSkusList().stream()
+                        .filter(sku -> shard.catalog.findItem(sku) != null)
+                        .forEach(result::addKnownSkus);
             case GET_BALANCE -> findBalance(query.getGetBalance());
             case GET_ACTION ->
                 Optional.ofNullable(records.actions.findAction(query.getGetAction()))

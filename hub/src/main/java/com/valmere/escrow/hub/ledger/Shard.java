@@ -67,7 +67,7 @@ final class Shard {
         counts = new Counts(
                 sessions, catalog, stockRecords, adjustments, refills, foundLimits, watchedKeys, records, clock);
         itemCommands = new ItemCommands(
-                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, clock);
+                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, settings, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
         reportMerger = new ReportMerger(
                 table,
@@ -124,7 +124,7 @@ final class Shard {
             case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
-            case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems());
+            case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems(), command.getFencingToken());
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
             case IMPORT_STOCK -> counts.importStock(command.getImportStock());

@@ -11,8 +11,8 @@ public final class CommandCosts {
     /** A new item is allocated to every store. */
     private static final int ITEM_ROW_COST = 40;
 
-    /** A demand row is looked up by its sku, and may cause a grant. */
-    private static final int DEMAND_ROW_COST = 4;
+    /** A row of demand or stock is looked up by its sku, and may cause a grant. */
+    private static final int STORE_ITEM_ROW_COST = 4;
 
     private CommandCosts() {}
 
@@ -25,7 +25,8 @@ public final class CommandCosts {
             case MERGE_REPORT -> getCost(command.getMergeReport());
             case IMPORT_ITEMS -> command.getImportItems().getRowsCount() * ITEM_ROW_COST;
             case IMPORT_ACCOUNTS -> command.getImportAccounts().getKeysCount();
-            case IMPORT_DEMAND -> command.getImportDemand().getStoresCount() * DEMAND_ROW_COST;
+            case IMPORT_DEMAND -> command.getImportDemand().getStoresCount() * STORE_ITEM_ROW_COST;
+            case IMPORT_STOCK -> command.getImportStock().getStoresCount() * STORE_ITEM_ROW_COST;
             default -> 1;
         };
     }

@@ -119,8 +119,8 @@ class HubApiTest {
 
     @Test
     void importNamesAnItemThatPutCreatedAndRefusesAnotherUnit() {
-        hubs.send("PUT", "/v1/items/ham", "{'unit':'each'}");
-        hubs.send("PUT", "/v1/items/brie", "{'blocked':true}");
+        hubs.send("PUT", "/v1/items/ham", "{'name':'','unit':'each'}");
+        hubs.send("PUT", "/v1/items/brie", "{'name':'','blocked':true}");
         hubs.send("POST", "/v1/imports/products", "{'rows':[{'sku':'brie','name':'Brie','unit':'gram','stock':9}]}");
         assertThat(hubs.get("/v1/items/brie").getText("unit")).isEqualTo("gram");
 
@@ -252,6 +252,6 @@ class HubApiTest {
 
         assertThat(settings.body())
                 .hasToString("{\"roaming_allowance_cap\":20,\"reclaim_policy\":\"none\","
-                        + "\"store_memory_limit_bytes\":268435456,\"is_uniform\":true}");
+                        + "\"store_memory_limit_bytes\":268435456,\"found_limit\":12,\"is_uniform\":true}");
     }
 }

@@ -29,12 +29,14 @@ class LateWriteTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            /v1/items/milk | blocked               | false | true
-            /v1/items/milk | oversell_limit        | 9     | 0
-            /v1/settings   | roaming_allowance_cap | 900   | 0
+            /v1/items/milk | blocked               | false | true  | 2
+            /v1/items/milk | oversell_limit        | 9     | 0     | 2
+            /v1/settings   | roaming_allowance_cap | 900   | 0     | 1
             """)
-    void commandThatArrivesAfterItsTimeoutLosesToALaterPut(String path, String field, String stale, String expected) {
+    void commandThatArrivesAfterItsTimeoutLosesToALaterPut(
+            String path, String field, String stale, String expected, int responseCountBeforeWrite) {
         String laterBody = "{'%s':%s}".formatted(field, expected);
+        hubs.importProduct("milk", 0);
         hubs.send("PUT", path, laterBody);
         int[] responseCount = {0};
         simulator.getNetwork().addFilter((sender, recipient, channel, _) -> {
@@ -42,13 +44,14 @@ class LateWriteTest {
                     channel == Channel.LEDGER && sender.equals(leader) && recipient.equals(remoteNode) ? 1 : 0;
             return true;
         });
-        // The fencing token is answered at once, and the write that follows it is delayed.
+        // The item's lookup and the fencing token are answered at once, and the write that follows is delayed.
         simulator
                 .getNetwork()
-                .setConditions((sender, recipient) ->
-                        responseCount[0] > 0 && sender.equals(remoteNode) && recipient.equals(leader)
-                                ? LinkConditions.LOCAL.withRoundTripMs(2 * DELAY_MS)
-                                : SimulatedHubs.getLinkConditions(sender, recipient));
+                .setConditions((sender, recipient) -> responseCount[0] >= responseCountBeforeWrite
+                                && sender.equals(remoteNode)
+                                && recipient.equals(leader)
+                        ? LinkConditions.LOCAL.withRoundTripMs(2 * DELAY_MS)
+                        : SimulatedHubs.getLinkConditions(sender, recipient));
 
         assertThat(hubs.send(remoteNode, "PUT", path, "{'%s':%s}".formatted(field, stale))
                         .status())
@@ -98,11 +101,12 @@ class LateWriteTest {
 
     @Test
     void concurrentPutsOfDifferentFieldsBothApply() {
+        hubs.importProduct("milk", 0);
         CompletableFuture<HttpResponse> rename = hubs.sendAsync(remoteNode, "PUT", ITEM, "{'name':'Milk'}");
         CompletableFuture<HttpResponse> block = hubs.sendAsync(leader, "PUT", ITEM, "{'blocked':true}");
 
         assertThat(simulator.await(rename).status() + simulator.await(block).status())
-                .isEqualTo(200 + 201);
+                .isEqualTo(200 + 200);
         assertThat(hubs.get(ITEM).getText("name")).isEqualTo("Milk");
         assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
     }
@@ -111,7 +115,7 @@ class LateWriteTest {
     void putWithAnOutdatedTagIsRefused() {
         assertThat(hubs.send(leader, "PUT", ITEM, "{}", "If-Match", "\"0\"").status())
                 .isEqualTo(412);
-        String firstTag = hubs.send("PUT", ITEM, "{}").headers().get("ETag");
+        String firstTag = hubs.send("PUT", ITEM, "{'name':'Milk'}").headers().get("ETag");
 
         assertThat(hubs.send(leader, "PUT", ITEM, "{'blocked':true}", "If-Match", firstTag)
                         .status())

@@ -42,6 +42,7 @@ public enum Field {
     FORCE,
     ROAMING_ALLOWANCE_CAP,
     RECLAIM_POLICY,
+    FOUND_LIMIT,
     STORE_MEMORY_LIMIT_BYTES,
     STATE,
     NOTE,

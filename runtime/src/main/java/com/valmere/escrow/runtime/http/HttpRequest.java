@@ -15,6 +15,15 @@ public interface HttpRequest {
         return text == null ? defaultValue : parseInteger(name, text, min, max);
     }
 
+    /** Returns the query parameter {@code name}, or false if it is absent. */
+    default boolean getBooleanParameter(String name) {
+        String text = getQueryParameter(name);
+        if (text != null && !text.equals("true") && !text.equals("false")) {
+            throw Problem.ofInvalidField(name, "must be true or false");
+        }
+        return Boolean.parseBoolean(text);
+    }
+
     /** @throws Problem that names the parameter, unless {@code text} is an integer in the range */
     static long parseInteger(String name, String text, long min, long max) {
         try {

@@ -1,0 +1,92 @@
+package com.valmere.escrow.hub.api;
+
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.SkuList;
+import com.valmere.escrow.protocol.Identifiers;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.http.Problem;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the items that skus name. The forms of one UPC belong to different shards, so no shard can do that alone. Items
+ * are never removed, so a result stays valid. The constructor may run off the event loop.
+ */
+final class SkuLookup {
+    private final Map<String, List<String>> lookupSkusBySku;
+    private final Map<Integer, List<String>> lookupSkusByShard;
+
+    SkuLookup(Set<String> skus, int shardCount) {
+        lookupSkusBySku = skus.stream().collect(Collectors.toMap(Function.identity(), Skus::listLookupSkus));
+        lookupSkusByShard = lookupSkusBySku.values().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(sku -> Skus.getShard(sku, shardCount)));
+    }
+
+    static boolean hasOtherForms(String sku) {
+        return Skus.listLookupSkus(sku).size() > 1;
+    }
+
+    /** Returns the sku with which a command or a query reaches the item {@code sku}, or {@code sku} if there is none. */
+    static CompletableFuture<String> resolveSku(Shards shards, String sku, boolean allowsStale) {
+        return hasOtherForms(sku)
+                ? resolveInOrder(shards, sku, Skus.listLookupSkus(sku).iterator(), allowsStale)
+                : CompletableFuture.completedFuture(sku);
+    }
+
+    /** Returns the refusal to create an item whose {@code sku} looks altered. */
+    static Problem createAlteredSkuProblem(String field, String sku) {
+        return Problem.ofInvalidField(
+                field,
+                "is " + Identifiers.describeIdentifier(sku) + "; to create exactly this sku, add ?verbatim=true");
+    }
+
+    /** Maps each sku that names an item to the sku with which a command reaches that item. */
+    CompletableFuture<Map<String, String>> resolveSkus(Shards shards) {
+        return Futures.awaitAll(lookupSkusByShard.entrySet().stream()
+                        .map(entry -> findKnownSkus(shards, entry.getKey(), entry.getValue(), false)))
+                .thenApply(results -> {
+                    Set<String> knownSkus =
+                            results.stream().flatMap(List::stream).collect(Collectors.toSet());
+                    Map<String, String> resolvedSkus = new HashMap<>();
+                    lookupSkusBySku.forEach((sku, lookupSkus) -> lookupSkus.stream()
+                            .filter(knownSkus::contains)
+                            .findFirst()
+                            .ifPresent(knownSku -> resolvedSkus.put(sku, chooseSpelling(sku, knownSku))));
+                    return resolvedSkus;
+                });
+    }
+
+    /** Asks one shard after another, so that an item under its own sku needs no other shard to be available. */
+    private static CompletableFuture<String> resolveInOrder(
+            Shards shards, String sku, Iterator<String> lookupSkus, boolean allowsStale) {
+        if (!lookupSkus.hasNext()) {
+            return CompletableFuture.completedFuture(sku);
+        }
+        String lookupSku = lookupSkus.next();
+        return findKnownSkus(shards, Skus.getShard(lookupSku, shards.count()), List.of(lookupSku), allowsStale)
+                .thenCompose(knownSkus -> knownSkus.isEmpty()
+                        ? resolveInOrder(shards, sku, lookupSkus, allowsStale)
+                        : CompletableFuture.completedFuture(chooseSpelling(sku, lookupSku)));
+    }
+
+    private static String chooseSpelling(String sku, String knownSku) {
+        return Skus.canonicalize(sku).equals(knownSku) ? sku : knownSku;
+    }
+
+    private static CompletableFuture<List<String>> findKnownSkus(
+            Shards shards, int shard, List<String> skus, boolean allowsStale) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setFindSkus(SkuList.newBuilder().addAllSkus(skus))
+                .build();
+        return shards.client().query(shard, query, allowsStale).thenApply(QueryResult::getKnownSkusList);
+    }
+}
