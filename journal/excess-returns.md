@@ -55,8 +55,10 @@ sale's block. The event loop gained because the comparison moved to the backgrou
 - **A wrong guess: a prune can simply restart the search.** All three hubs prune together, so all would answer 503 for a
   whole scan, daily. A prune rechecks only the listed sales.
 - **After a first prune, no missing original was listed again.** A pruned block keeps each till's highest sequence, which
-  tells a pruned sale from an unknown one. One case is inexact: a node that is still refilling takes a retained sale for
-  pruned if its till had used a higher sequence before the prune's boundary.
+  tells a pruned sale from an unknown one. A node that was still refilling then took a retained sale for
+  pruned if its till had used a higher sequence before the prune's boundary. Such a reversal now waits until the archive has
+  caught up with the ledger, and is checked again. Waiting before every check would delay each read of a chain that prunes;
+  remembering every such reversal would take unbounded memory.
 
 ## Left
 

@@ -41,3 +41,28 @@ elect a leader in a term for which the newest holds other entries.
 The restore and node-replacement tests moved from a local cluster into `RunbookTest`. A review compared them with the
 earlier forms, by reading and without planted bugs: every assertion is kept, and the replaced nodes are now killed. The
 harness skipped a `systemctl` command that it did not know, so a changed runbook could have restarted nothing. It now fails.
+
+## What the lost ledger had already done
+
+A restore paid a supplier without deduplication twice, signed one account up twice, and lifted a product recall. Each came
+from treating the backup as the whole past. The options were compared by argument.
+
+| How a shard learns of the restore | Verdict |
+|---|---|
+| The resync tells it | Too late. A store without new directives reconnects by itself, and the backup's pending actions leave at the first election. |
+| A store's report shows that it is behind | Too late for pending actions as well. Kept for hubs whose disks are rolled back in place, where nothing else can tell. |
+| `host trust` leaves a file, and the node commits `record_restore` first | Chosen. The previous command's time dates the backup. |
+
+- **No new state for a replayed action.** It gets an open attempt, dated at the backup. The outbox's rule for a lost reply then
+  resends it within the receiver's window, and makes it `in_doubt` beyond.
+- **The record expires every session.** "The store's next report" would have been no boundary: a renewal is not committed, so
+  the next one could be a day later, with a new charge. A fence is exact, and precedes the release of the outage's charges.
+- **A replayed notice is always in doubt.** Its key has a new id and time. A key of store, epoch and item would not help,
+  because another order of merging gives the overrun to another store.
+- **Duplicate signups are listed, not prevented.** Refusing signups until every store has replayed lets one dead store stop
+  them all. "The key exists" is no evidence either: a backup between an intent and its outcome gives the same. So after a
+  restore the shard records which store created each key.
+- **Blocks are a union over the replaying stores.** Their lists have no common version. A wrong block costs sales, and is
+  printed; a wrong unblock sells a recalled item.
+
+The price is false doubt: a move of the hubs looks like a restore, and so does an overrun of the outage itself.

@@ -22,7 +22,7 @@ deduplication, and checks that none is sent twice and that each ends `done` or `
 
 ## Details that are easy to get wrong
 
-- **A 4xx after a lost reply is `in_doubt`, not `failed`.** A 401 from a rotated credential says nothing about the
+- **A 4xx after a lost reply is `in_doubt`, not `failed`.** A 422 says nothing about the
   earlier attempt, and an operator who reads `failed` would pay by hand.
 - **A refused connection closes only its own attempt.** Otherwise a supplier that is down for hours would put every
   charge in doubt, or an outage would erase the doubt of an earlier timeout.
@@ -37,3 +37,17 @@ deduplication, and checks that none is sent twice and that each ends `done` or `
   every 32 to 64.
 
 Backoff is soft state: a new leader tries every pending action at once, which costs one early attempt each.
+Only `Retry-After` is committed, so that an election does not shorten it.
+
+## Classifying a result
+
+A list of exception types took a failed TLS handshake and a 200 with a truncated body for lost replies, and a 401 failed
+the whole backlog.
+
+- **Not sent means that the client never took the body.** A longer list would miss the next case: a handshake can end in
+  an alert, a reset, a timeout or plaintext. A failure also withholds the body, so it cannot leave afterwards.
+- **A refused credential pauses the receiver.** Ordinary retries would present it 10,000 times in 10 s. New actions get the
+  probes first, because the 401 may concern one action.
+- **A 403 is held only with a challenge.** Otherwise it may be a decision about the charge, and no operator can resolve a
+  pending action.
+- **A 503 stays ambiguous, even with `Retry-After`.** A proxy can send it after the receiver has run the request.

@@ -114,4 +114,5 @@ further reports only while its whole log is archived.
 At first the first report of a new leader or a new epoch did not wait, which looked rare enough. It failed one run in six: a
 leader that is stopped transfers its leadership, so stopping the store itself creates a new leader, which lives long enough
 for one report. Now only the report that acknowledges the retirement does not wait, and `store retire` waits for its history.
-The cost: if that report is lost while a till keeps sending new operations, the retirement ends only when the till pauses.
+That was a livelock: if the report was lost while a till kept sending, the log was never wholly archived. The store now
+records the position of its retirement, and always reports up to that or the archived position, whichever is higher.

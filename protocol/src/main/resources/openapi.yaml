@@ -304,6 +304,22 @@ paths:
                   checksum: {type: integer, description: Of all the shard's skus.}
                   skus: {type: array, items: {$ref: '#/components/schemas/Sku'}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/blocked-items:
+    get:
+      tags: [store]
+      operationId: listBlockedItems
+      summary: List the items that the store refuses to sell, from which restored hubs recover their blocks
+      responses:
+        '200':
+          description: The items.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [skus]
+                properties:
+                  skus: {type: array, items: {$ref: '#/components/schemas/Sku'}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/slice-digests:
     get:
       tags: [store]
@@ -467,7 +483,8 @@ paths:
                         mode: {$ref: '#/components/schemas/Mode'}
                         exclusive: {$ref: '#/components/schemas/Count'}
                         stock: {type: [integer, 'null'], format: int64, description: Null unless the store carries it.}
-                        has_applied_directives: {type: boolean}
+                        has_applied_directives:
+                          {type: boolean, description: Also false for a cut-off store that has missed a block.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/items/{sku}/adjustments:
     post:
@@ -697,6 +714,10 @@ paths:
       summary: List supplier charges and compensation notices with their states
       parameters:
         - {name: state, in: query, schema: {enum: [pending, done, failed, in_doubt]}}
+        - name: is_resolved
+          in: query
+          description: Whether an operator has recorded the outcome.
+          schema: {type: boolean}
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
@@ -1180,7 +1201,7 @@ paths:
     get:
       tags: [hub]
       operationId: listDiscrepancies
-      summary: List parked points, excess returns, and gaps in a store's history
+      summary: List what the ledger accepted or lacks, and an operator should check
       parameters:
         - $ref: '#/components/parameters/After'
         - $ref: '#/components/parameters/Limit'
@@ -1200,8 +1221,22 @@ paths:
                       type: object
                       required: [kind]
                       properties:
-                        kind: {enum: [unmerged_operations, history_gap, excess_return, unlisted_returns, parked_points]}
-                        account: {type: string, description: 'parked_points: the unknown account.'}
+                        kind:
+                          enum:
+                            - unmerged_operations
+                            - history_gap
+                            - excess_return
+                            - unlisted_returns
+                            - parked_points
+                            - blocked_item_sold
+                            - duplicate_signup
+                        account: {type: string, description: Of parked_points and duplicate_signup.}
+                        sku: {type: string, description: 'blocked_item_sold: the item.'}
+                        quantity: {type: integer, description: 'blocked_item_sold: the units sold, net of voids.'}
+                        stores:
+                          type: array
+                          items: {type: integer}
+                          description: The stores that accepted a duplicate, before and after the restore.
                         points: {type: integer, description: 'The parked points, or those reversed in excess.'}
                         original:
                           {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
@@ -1209,10 +1244,9 @@ paths:
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
                         reversals:
                           {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
-                        store:
-                          {type: integer, description: 'The store that is rebuilt, an old copy, or not fully listed.'}
-                        after_position: {type: integer, description: 'unmerged_operations: the range follows it.'}
-                        last_position: {type: integer, description: 'unmerged_operations: the end of the range.'}
+                        store: {type: integer, description: The store whose operations are concerned.}
+                        after_position: {type: integer, description: The range of operations follows this position.}
+                        last_position: {type: integer, description: The end of that range.}
                         archived_position: {type: integer, description: The end of the history before the gap.}
                         merged_position: {type: integer, description: Balances include the lost operations up to here.}
                         restart_position: {type: integer, description: The history continues after this position.}
@@ -1725,6 +1759,7 @@ components:
         is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}
         is_retiring: {type: boolean}
         is_retired: {type: boolean}
+        is_replaying: {type: boolean, description: It has not reconnected since a restore of the hubs.}
     Balance:
       type: object
       required: [kind, balance, debt, held]

@@ -194,7 +194,10 @@ final class StoreCommand {
                 if (isLost) {
                     endHistory(hubs);
                 } else if (isForced) {
-                    getOutput().println("If it will never reconnect, repeat this command with --lost.");
+                    getOutput()
+                            .println(
+                                    "Its gift cards stay with it until it reconnects. If it will never reconnect, repeat this"
+                                            + " command with --lost.");
                 }
             }
         }

@@ -2,6 +2,7 @@ package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.restore.BlockRecovery;
 import com.valmere.escrow.cluster.restore.CatalogRecovery;
 import com.valmere.escrow.cluster.restore.StoreResync;
 import java.io.IOException;
@@ -52,6 +53,10 @@ final class StoreResyncCommand extends BaseCommand {
                         + ". Name the others with --stores, and resync these when they are back.");
             }
             List<String> createdSkus = new CatalogRecovery(client).createMissingItems(stores);
+            List<String> blockedSkus = new BlockRecovery(client).recoverBlocks(stores);
+            if (!blockedSkus.isEmpty()) {
+                getOutput().println("Blocked again, as at the stores: " + formatList(blockedSkus) + ".");
+            }
             if (!createdSkus.isEmpty()) {
                 throw new CommandException(
                         "the backup lacked these items, which now exist without stock: " + formatList(createdSkus)

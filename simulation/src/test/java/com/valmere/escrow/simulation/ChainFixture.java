@@ -48,8 +48,8 @@ abstract class ChainFixture {
             supplierRequestCount++;
             return CompletableFuture.completedFuture(new HttpSender.Answered(200));
         };
-        HubSettings settings =
-                new HubSettings(3, Receiver.ofDeduplicating(URI.create("http://supplier.test")), null, supplier);
+        HubSettings settings = new HubSettings(
+                3, new Receiver(URI.create("http://supplier.test"), getDeduplicationWindowMs()), null, supplier);
         cluster = new SimulatedCluster(
                 simulator,
                 settings,
@@ -70,6 +70,10 @@ abstract class ChainFixture {
                 "/v1/imports/accounts",
                 Map.of("rows", List.of(Map.of("account", ACCOUNT, "points", 1_000, "home_store", 1))));
         simulator.runFor(5_000);
+    }
+
+    long getDeduplicationWindowMs() {
+        return Long.MAX_VALUE;
     }
 
     Map<NodeId, SimulatedDisk> createBackups(List<NodeId> nodes) {
@@ -156,6 +160,19 @@ abstract class ChainFixture {
 
     JsonNode sellItems(int store, long quantity) {
         return postOperation(store, "/v1/sales", Map.of("lines", createLines(quantity)));
+    }
+
+    int payByCard(int store, String code, int amount) {
+        Map<String, ?> payment = Map.of("lines", List.of(), "gift_card", Map.of("code", code, "amount", amount));
+        return client.awaitAnswer(createWrite(store, "/v1/sales", payment)).status();
+    }
+
+    String issueCard(int store, int amount) {
+        String code = postOperation(store, "/v1/gift-cards", Map.of("amount", amount))
+                .get("code")
+                .asString();
+        simulator.runFor(1_000);
+        return code;
     }
 
     JsonNode postOperation(int store, String path, Map<String, ?> fields) {

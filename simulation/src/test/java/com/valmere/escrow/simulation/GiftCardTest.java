@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -15,7 +14,7 @@ class GiftCardTest extends ChainFixture {
     /** With a stolen store's secret, a search against the hashes of many cards finds a text that spends one. */
     @Test
     void listsACardWithoutTheHashOfItsCode() {
-        String code = issueCard();
+        String code = issueCard(1, 500);
 
         JsonNode balances = callHub("GET", "/v1/balances", null);
 
@@ -27,7 +26,7 @@ class GiftCardTest extends ChainFixture {
 
     @Test
     void aCardStaysWithAStoreThatWasRetiredByForceUntilItReconnects() {
-        String code = issueCard();
+        String code = issueCard(1, 500);
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
         callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
         assertThat(payByCard(1, code, 300)).isEqualTo(201);
@@ -41,18 +40,5 @@ class GiftCardTest extends ChainFixture {
         assertThat(payByCard(2, code, 200)).isEqualTo(201);
         assertThat(callHub("GET", "/v1/compensations", null).get("compensations"))
                 .isEmpty();
-    }
-
-    private int payByCard(int store, String code, int amount) {
-        Map<String, ?> payment = Map.of("lines", List.of(), "gift_card", Map.of("code", code, "amount", amount));
-        return client.awaitAnswer(createWrite(store, "/v1/sales", payment)).status();
-    }
-
-    private String issueCard() {
-        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 500))
-                .get("code")
-                .asString();
-        simulator.runFor(1_000);
-        return code;
     }
 }

@@ -4,12 +4,15 @@ import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.cli.EscrowCommand;
+import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.local.LocalNetwork;
 import com.valmere.escrow.cluster.local.PortReservation;
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -76,6 +79,20 @@ class CommandErrorTest {
     void anUnknownNameIsAUsageError(String commandLine, String expectedError) {
         runCommandLine("init --dir DIR --stores 1 --shards 1 --hosts 127.0.0.1").requireSuccess();
         assertThat(runCommandLine(commandLine).requireFailure(2)).contains(expectedError);
+    }
+
+    @Test
+    void initAssumesNoDeduplicationAndRejectsACredentialFileWithoutAUrl() throws IOException {
+        String commandLine = "init --dir DIR --stores 1 --hosts 127.0.0.1 --supplier-credential-file /etc/credential";
+        assertThat(runCommandLine(commandLine).requireFailure(2)).contains("needs --supplier-url");
+
+        runCommandLine(commandLine + " --supplier-url https://supplier.test/").requireSuccess();
+
+        assertThat(new DeploymentDirectory(directory)
+                        .readDeployment()
+                        .settings()
+                        .supplier())
+                .isEqualTo(new Receiver(URI.create("https://supplier.test/"), 0, "/etc/credential"));
     }
 
     @Test

@@ -176,6 +176,7 @@ class RunbookTest {
                 .requireSuccess();
         waitUntilMerged(1);
         waitUntilAsserted(() -> assertThat(supplier.listCharges()).hasSize(1));
+        getHubs().putItem("tea", Map.of("blocked", true));
         ItemDocument expected = getHubs().getItem(SCARCE_SKU);
 
         for (String host : HUB_HOSTS) {
@@ -197,6 +198,8 @@ class RunbookTest {
                 .extracting(ItemDocument::sold, ItemDocument::onHand)
                 .containsExactly(expected.sold(), expected.onHand());
         assertThat(getHubs().getAccount(ACCOUNT).balance()).isEqualTo(380);
+        assertThat(getHubs().getItem("tea").blocked()).isTrue();
+        assertThat(till.sellItem("tea", 1).getProblemCode()).isEqualTo("item_blocked");
         waitUntilAsserted(() -> assertThat(getHubs().streamList("/v1/external-actions", "external_actions"))
                 .map(action -> action.path("state").asString())
                 .containsExactly("done"));

@@ -31,7 +31,8 @@ public record HubClient(ApiClient api) {
             long mergedPosition,
             long highestMergedPosition,
             long archivedPosition,
-            boolean isRetired) {
+            boolean isRetired,
+            boolean isReplaying) {
         /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
         public boolean isArchived() {
             return archivedPosition >= highestMergedPosition;

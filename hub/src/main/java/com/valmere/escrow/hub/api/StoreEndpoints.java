@@ -44,7 +44,8 @@ final class StoreEndpoints {
             long memoryUsageBytes,
             boolean isReclaimable,
             boolean isRetiring,
-            boolean isRetired) {}
+            boolean isRetired,
+            boolean isReplaying) {}
 
     record Slice(String sku, long held) {}
 
@@ -170,7 +171,8 @@ final class StoreEndpoints {
                         .orElseThrow(),
                 sessions.stream().anyMatch(SessionView::getIsReclaimable),
                 !isRetired && sessions.stream().anyMatch(session -> session.getIsRetiring() || session.getIsRetired()),
-                isRetired);
+                isRetired,
+                sessions.stream().anyMatch(SessionView::getIsReplaying));
     }
 
     private CompletableFuture<HttpResponse> openStore(HttpRequest request) {

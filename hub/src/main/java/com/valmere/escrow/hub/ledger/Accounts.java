@@ -121,24 +121,17 @@ final class Accounts {
 
     /**
      * Applies an intent that the store's history shows as accepted. If a restored ledger has meanwhile accepted the same
-     * key from another store, both tills have their answer, so the duplicate is listed.
+     * signup from another store, both tills have their answer, so the duplicate is listed. Card codes are random, and
+     * so never repeat.
      */
     void replayIntent(Intent intent, Session session) {
         long key = intent.getKey();
         IntentOrigin origin = createIfAbsent(intent, session) ? null : origins.find(Long.toString(key));
-        if (origin == null || origin.getStore() == session.getStore()) {
-            return;
+        if (origin != null && origin.getStore() != session.getStore()) {
+            records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
+                    .setStore(session.getStore())
+                    .setDuplicateIntent(DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore())));
         }
-        DuplicateIntent.Builder duplicate =
-                DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore());
-        if (Keys.isGiftCard(key)) {
-            // Both customers have paid.
-            addBalance(table.get(key), intent.getAmount());
-            watchedKeys.touchIfNeeded(table.get(key));
-            duplicate.setGiftCardId(table.getBalanceId(key)).setAmount(intent.getAmount());
-        }
-        records.addDiscrepancy(
-                LedgerDiscrepancy.newBuilder().setStore(session.getStore()).setDuplicateIntent(duplicate));
     }
 
     /** Creates the intent's account or gift card, and returns false if it exists. */
@@ -148,7 +141,7 @@ final class Accounts {
             return false;
         }
         addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
-        if (restores.hasRestore()) {
+        if (restores.hasRestore() && Keys.isAccount(intent.getKey())) {
             origins.put(
                     Long.toString(intent.getKey()),
                     IntentOrigin.newBuilder().setStore(session.getStore()).build());

@@ -113,7 +113,10 @@ final class LedgerQueries {
         List<Session> sessions = shard.sessions.getAll().stream()
                 .filter(session -> session.getStore() > page.getAfter())
                 .toList();
-        sessions.stream().limit(page.getLimit()).forEach(session -> result.addSessions(session.toView()));
+        sessions.stream()
+                .limit(page.getLimit())
+                .forEach(session -> result.addSessions(
+                        session.toView().toBuilder().setIsReplaying(shard.restores.isReplaying(session.getStore()))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());
         }

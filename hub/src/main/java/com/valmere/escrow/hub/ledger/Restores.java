@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
 import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.protocol.wire.Report;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,11 +20,12 @@ import java.util.TreeMap;
  */
 final class Restores {
     private static final String DETAIL = "the hubs were restored from a backup, and may have sent it before";
+    private static final long REPLAYING = Long.MAX_VALUE;
 
     private final Sessions sessions;
     private final LedgerClock clock;
 
-    /** The first epoch since the restore of each store that no longer replays. */
+    /** The first epoch since the restore of each store, or {@link #REPLAYING}. */
     private final SortedMap<Integer, Long> firstEpochByStore = new TreeMap<>();
 
     private long recordedAtMs;
@@ -36,12 +38,12 @@ final class Restores {
     }
 
     boolean hasRestore() {
-        return recordedAtMs != 0;
+        return recordedAtMs != 0 || !firstEpochByStore.isEmpty();
     }
 
     /** Every trusted node reports the same restore. A record from the future shows a wrong clock, and covers nothing. */
     boolean isRecorded(long trustedAtMs) {
-        return hasRestore() && trustedAtMs <= recordedAtMs && recordedAtMs <= clock.getWallTimeMs();
+        return trustedAtMs <= recordedAtMs && recordedAtMs <= clock.getWallTimeMs();
     }
 
     /** The current command must be the first since the backup, whose actions have ids below {@code nextActionId}. */
@@ -53,6 +55,14 @@ final class Restores {
         recordedAtMs = clock.getWallTimeMs();
         endActionId = nextActionId;
         firstEpochByStore.clear();
+    }
+
+    /** Covers hubs whose disks were all rolled back in place, which no node can detect. */
+    void beginReplayIfRolledBack(Report report) {
+        Session session = sessions.find(report.getStore());
+        if (session != null && report.getAcknowledgedPosition() > session.getMergedPosition()) {
+            firstEpochByStore.put(session.getStore(), REPLAYING);
+        }
     }
 
     void finishReplayIfLive(int store) {
@@ -72,8 +82,7 @@ final class Restores {
                     : action;
         }
         // The lost ledger's notice of the same overrun had another idempotency key, so no receiver can deduplicate it.
-        long firstEpoch = firstEpochByStore.getOrDefault(action.getStore(), Long.MAX_VALUE);
-        return hasRestore() && action.getCompensationNotice().getEpoch() <= firstEpoch
+        return action.getCompensationNotice().getEpoch() <= getFirstEpoch(action.getStore())
                 ? action.toBuilder()
                         .setProgress(markInDoubt(action.getProgress()))
                         .build()
@@ -113,8 +122,12 @@ final class Restores {
                 .build();
     }
 
-    private boolean isReplaying(int store) {
-        return hasRestore() && !firstEpochByStore.containsKey(store);
+    boolean isReplaying(int store) {
+        return getFirstEpoch(store) == REPLAYING;
+    }
+
+    private long getFirstEpoch(int store) {
+        return firstEpochByStore.getOrDefault(store, recordedAtMs == 0 ? 0 : REPLAYING);
     }
 
     void saveTo(LedgerImage.Builder image) {

@@ -146,9 +146,13 @@ final class Shard {
     }
 
     private CommandResult.Builder mergeReport(Report report) {
-        CommandResult.Builder result = settings.isVersion1()
-                ? reportMerger.merge(report)
-                : blockedSales.observeMerge(report, reportMerger::merge);
+        CommandResult.Builder result;
+        if (settings.isVersion1()) {
+            result = reportMerger.merge(report);
+        } else {
+            restores.beginReplayIfRolledBack(report);
+            result = blockedSales.observeMerge(report, reportMerger::merge);
+        }
         restores.finishReplayIfLive(report.getStore());
         return result;
     }

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import tools.jackson.databind.JsonNode;
 
 /** Drives the console in Chromium, against a simulated chain of 1,800 stores in a storm. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -61,11 +62,16 @@ class ConsoleTest {
     @BeforeAll
     void startChain() throws IOException {
         browser = new Browser();
-        Simulator simulator = new Simulator(1, SimulatedHubs.SHARD_COUNT);
-        Receiver supplier = new Receiver(URI.create("http://supplier.test/"), 0);
-        hubs = new SimulatedHubs(simulator, new HubSettings(STORE_COUNT, supplier, null, ConsoleTest::answerCharge));
-        simulateStorm(simulator, ScriptedStore.connectStores(simulator, STORE_COUNT));
+        hubs = startHubs(STORE_COUNT);
+        simulateStorm(hubs.simulator, ScriptedStore.connectStores(hubs.simulator, STORE_COUNT));
         bridge = new SimulatorHttpBridge(hubs, NodeId.ofHub(1, 1));
+    }
+
+    private static SimulatedHubs startHubs(int storeCount) {
+        Receiver supplier = new Receiver(URI.create("http://supplier.test/"), 0);
+        return new SimulatedHubs(
+                new Simulator(1, SimulatedHubs.SHARD_COUNT),
+                new HubSettings(storeCount, supplier, null, ConsoleTest::answerCharge));
     }
 
     private static CompletableFuture<HttpSender.Result> answerCharge(Receiver receiver, String key, byte[] body) {
@@ -150,7 +156,11 @@ class ConsoleTest {
 
     @BeforeEach
     void signIn() {
-        browser.driver.get(bridge.getUrl());
+        openConsole(bridge);
+    }
+
+    private void openConsole(SimulatorHttpBridge target) {
+        browser.driver.get(target.getUrl());
         if (browser.find("#sign-in").isDisplayed()) {
             browser.submitForm("sign-in", SimulatorHttpBridge.TOKEN);
         }
@@ -240,6 +250,34 @@ class ConsoleTest {
         bridge.runExclusively(() -> assertThat(
                         hubs.get("/v1/external-actions?state=done").body().toString())
                 .contains("bakery", "on the statement"));
+    }
+
+    @Test
+    void showsAFailedActionThatFollowsAPageOfAbandonedOnes() throws IOException {
+        SimulatedHubs smallChain = startHubs(1);
+        ScriptedStore store =
+                ScriptedStore.connectStores(smallChain.simulator, 1).getFirst();
+        store.getSession(1).reportFields(report -> {
+            for (int sequence = 1; sequence <= 1_001; sequence++) {
+                report.addSupplierChargesBuilder()
+                        .setPosition(sequence)
+                        .setSequence(sequence)
+                        .setSupplier("dairy-" + sequence);
+            }
+        });
+        smallChain.simulator.runFor(10_000);
+        for (JsonNode action :
+                smallChain.get("/v1/external-actions?state=failed").body().get("external_actions")) {
+            smallChain.send("POST", "/v1/external-actions/" + action.get("id") + "/resolve", "{'state':'failed'}");
+        }
+
+        try (SimulatorHttpBridge smallBridge = new SimulatorHttpBridge(smallChain, NodeId.ofHub(1, 1))) {
+            openConsole(smallBridge);
+            browser.waitForText("#action-table", "dairy-1001");
+            assertThat(browser.driver.findElements(By.cssSelector("#action-table tbody tr")))
+                    .hasSize(1);
+            openConsole(bridge);
+        }
     }
 
     @Test

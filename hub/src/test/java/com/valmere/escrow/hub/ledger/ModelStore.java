@@ -13,6 +13,7 @@ import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -144,6 +145,11 @@ final class ModelStore {
                 .setKey(key)
                 .setAmount(amount);
         events.add((_, report) -> report.addIntents(intent));
+    }
+
+    void logCharge(SupplierCharge.Builder charge) {
+        charge.setPosition(events.size() + 1).setSequence(events.size() + 1);
+        events.add((_, report) -> report.addSupplierCharges(charge));
     }
 
     void expireLease() {

@@ -129,6 +129,11 @@ public final class StoreApi {
                 (leader, call) -> leader.getWrites()
                         .discardPendingLines(call.parameters().getFirst())
                         .thenCompose(_ -> leader.getReads().listPendingDeliveries())));
+        endpoints.add(new Endpoint(
+                "GET",
+                "/v1/blocked-items",
+                List.of(),
+                (leader, _) -> leader.getReads().listBlockedItems()));
         return endpoints;
     }
 

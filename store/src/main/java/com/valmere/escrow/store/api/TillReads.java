@@ -14,6 +14,7 @@ import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.Slices;
 import com.valmere.escrow.store.state.StockRecords;
 import com.valmere.escrow.store.state.StoreState;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a till's reads on the leader. Each passes a read barrier first, so it is linearizable. */
@@ -91,6 +93,17 @@ final class TillReads {
             long lastSequence = state.getLog().getLastSequence(till);
             return new TillView(till, lastSequence < 0 ? null : lastSequence);
         });
+    }
+
+    CompletableFuture<HttpResponse> listBlockedItems() {
+        return readView(() -> Map.of(
+                "skus",
+                IntStream.rangeClosed(1, state.getShardCount())
+                        .mapToObj(state::getSession)
+                        .flatMapToLong(Session::streamBlockedKeys)
+                        .mapToObj(state.getCatalog()::getSku)
+                        .sorted()
+                        .toList()));
     }
 
     CompletableFuture<HttpResponse> getItem(String sku) {

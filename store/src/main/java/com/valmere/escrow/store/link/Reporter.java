@@ -295,6 +295,7 @@ final class Reporter {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)
                     .setIsPartial(!session.isLive())
+                    .setAcknowledgedPosition(stream.window.getMergedPosition())
                     .setAppliedDirective(session.getAppliedDirective())
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {

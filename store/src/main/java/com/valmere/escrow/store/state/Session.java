@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * The store's replicated state of its session with one shard. It starts partitioned, in epoch 0. These are all the
@@ -86,6 +87,10 @@ public final class Session {
     /** Returns the position after which no event changes a balance of this shard. Version 1 did not record it. */
     public OptionalLong getRetirementPosition() {
         return retirementPosition;
+    }
+
+    public LongStream streamBlockedKeys() {
+        return blockedKeys.longStream();
     }
 
     /** Returns whether a borrow of {@code key} could succeed. */

@@ -37,16 +37,12 @@ sealed interface Discrepancy {
                     sales.getLastPosition(),
                     recordedAt);
         }
-        DuplicateIntent intent = record.getDuplicateIntent();
-        List<Integer> stores = List.of(store, intent.getOtherStore());
-        return Keys.isGiftCard(intent.getKey())
-                ? new DuplicateGiftCard(
-                        "duplicate_gift_card",
-                        Long.toString(intent.getGiftCardId()),
-                        intent.getAmount(),
-                        stores,
-                        recordedAt)
-                : new DuplicateSignup("duplicate_signup", Keys.formatAccount(intent.getKey()), stores, recordedAt);
+        DuplicateIntent signup = record.getDuplicateIntent();
+        return new DuplicateSignup(
+                "duplicate_signup",
+                Keys.formatAccount(signup.getKey()),
+                List.of(store, signup.getOtherStore()),
+                recordedAt);
     }
 
     /** What a store that was cut off sold of a blocked item, in this range of positions. */
@@ -56,10 +52,6 @@ sealed interface Discrepancy {
 
     /** Of {@code stores}, the first signed the account up before a restore of the hubs, and the second after it. */
     record DuplicateSignup(String kind, String account, List<Integer> stores, String recordedAt)
-            implements Discrepancy {}
-
-    /** Like {@link DuplicateSignup}. The card has both opening balances, of which {@code amount} is the first. */
-    record DuplicateGiftCard(String kind, String giftCardId, long amount, List<Integer> stores, String recordedAt)
             implements Discrepancy {}
 
     record ParkedPoints(String kind, String account, long points) implements Discrepancy {

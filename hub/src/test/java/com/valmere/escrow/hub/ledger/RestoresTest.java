@@ -1,0 +1,140 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.ActionProgress;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSettings;
+import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The external actions of a shard that was restored from a backup. */
+class RestoresTest {
+    private final ModelChain chain = new ModelChain(1);
+    private final ModelStore store = chain.getStore(1);
+
+    @Test
+    void everyPendingActionOfTheBackupGetsAnOpenAttemptEvenIfItIsOnlyOnDisk() throws IOException {
+        int chargeCount = ActionBacklog.MAX_LOADED_COUNT + 100;
+        mergeCharges(chargeCount);
+        recordRestore(1);
+        Ledger follower = chain.restoreCopy();
+        chain.followers.add(follower);
+        chain.runUntilConverged();
+        mergeCharges(1);
+
+        for (int i = 0; i <= chargeCount; i++) {
+            ExternalAction action =
+                    chain.ledger.getPendingActions().firstEntry().getValue();
+            assertThat(action.getProgress().getIsAttemptOpen()).isEqualTo(i < chargeCount);
+            updateAction(action, State.STATE_DONE, false);
+        }
+        assertThat(ModelChain.serialize(follower.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+        assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()).isZero();
+    }
+
+    @Test
+    void failedActionIsInDoubtUnlessItWasAbandoned() {
+        mergeCharges(2);
+        updateAction(listActions().getFirst(), State.STATE_FAILED, false);
+        updateAction(listActions().getLast(), State.STATE_FAILED, true);
+
+        recordRestore(1);
+
+        assertThat(listActions()).map(OpenActions::getState).containsExactly(State.STATE_IN_DOUBT, State.STATE_FAILED);
+    }
+
+    @Test
+    void onlyTheNoticeOfAReplayedOverrunIsInDoubt() {
+        long account = Keys.ofAccount("7");
+        chain.importAccount(account, 0, 0);
+        chain.apply(LedgerCommand.newBuilder()
+                .setUpdateSettings(LedgerSettings.newBuilder().setSendsCompensationNotices(true)));
+        recordRestore(1);
+
+        for (int i = 0; i < 2; i++) {
+            chain.cutStore(store);
+            store.overdraw(account, 5);
+            chain.healStore(store);
+        }
+
+        assertThat(listActions()).map(OpenActions::getState).containsExactly(State.STATE_IN_DOUBT, State.STATE_PENDING);
+    }
+
+    @Test
+    void replayedChargeThatWasStillQueuedHasNoOpenAttempt() {
+        recordRestore(1);
+        store.logCharge(SupplierCharge.newBuilder().setIsQueued(true));
+        mergeCharges(1);
+
+        assertThat(listOpenAttempts()).containsExactly(false, true);
+    }
+
+    @Test
+    void recordOfAnotherTrustedNodeChangesNothing() {
+        recordRestore(1);
+        chain.runUntilConverged();
+        mergeCharges(1);
+
+        recordRestore(2);
+
+        assertThat(listOpenAttempts()).containsExactly(false);
+    }
+
+    @Test
+    void storeRevealsARollbackThatNoNodeRecorded() {
+        store.logCharge(SupplierCharge.newBuilder());
+        Report report = store.createReport(Integer.MAX_VALUE);
+
+        chain.mergeReport(report.toBuilder()
+                .setAcknowledgedPosition(report.getEndPosition())
+                .build());
+        mergeCharges(1);
+
+        assertThat(listOpenAttempts()).containsExactly(true, false);
+    }
+
+    private void mergeCharges(int count) {
+        for (int i = 0; i < count; i++) {
+            store.logCharge(SupplierCharge.newBuilder());
+        }
+        chain.runUntilConverged();
+    }
+
+    private void recordRestore(long trustedAtMs) {
+        chain.apply(LedgerCommand.newBuilder()
+                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(trustedAtMs)));
+    }
+
+    private void updateAction(ExternalAction action, State state, boolean isResolved) {
+        chain.apply(LedgerCommand.newBuilder()
+                .setUpdateAction(UpdateAction.newBuilder()
+                        .setId(action.getId())
+                        .setExpectedRevision(action.getRevision())
+                        .setProgress(ActionProgress.newBuilder().setState(state).setIsResolved(isResolved))));
+    }
+
+    private List<Boolean> listOpenAttempts() {
+        return listActions().stream()
+                .map(action -> action.getProgress().getIsAttemptOpen())
+                .toList();
+    }
+
+    private List<ExternalAction> listActions() {
+        return chain.ledger
+                .query(LedgerQuery.newBuilder()
+                        .setListActions(ModelChain.FIRST_PAGE)
+                        .build())
+                .getActionsList();
+    }
+}
