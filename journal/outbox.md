@@ -44,8 +44,10 @@ Only `Retry-After` is committed, so that an election does not shorten it.
 A list of exception types took a failed TLS handshake and a 200 with a truncated body for lost replies, and a 401 failed
 the whole backlog.
 
-- **Not sent means that the client never took the body.** A longer list would miss the next case: a handshake can end in
-  an alert, a reset, a timeout or plaintext. A failure also withholds the body, so it cannot leave afterwards.
+- **Not sent means that the client never took the body.** A failure also withholds the body, so it cannot leave afterwards.
+- **A wrong guess: that covers every failed handshake.** The JDK's client took the body in 500 of 500 handshakes that the
+  server closed, and in 3 of 500 that it answered in plaintext, where it also wrapped the exception. The sender therefore
+  searches the causes for a handshake failure too.
 - **A refused credential pauses the receiver.** Ordinary retries would present it 10,000 times in 10 s. New actions get the
   probes first, because the 401 may concern one action.
 - **A 403 is held only with a challenge.** Otherwise it may be a decision about the charge, and no operator can resolve a

@@ -3,7 +3,7 @@ package com.valmere.escrow.hub;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.outbox.JdkHttpSender;
+import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.runtime.NodeContext;
@@ -25,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** Three hubs of production nodes in the simulator, 25 ms apart and 20 ms from the stores. */
 public final class SimulatedHubs {
     public static final int SHARD_COUNT = 2;
+    private static final HttpSender UNUSED_SENDER = (_, _, _) -> new CompletableFuture<>();
 
     public record Response(int status, JsonNode body, Map<String, String> headers) {
         public String getText(String field) {
@@ -41,7 +42,7 @@ public final class SimulatedHubs {
     private final RaftSettings raftSettings;
 
     public SimulatedHubs(long seed, int storeCount) {
-        this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, new JdkHttpSender()));
+        this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, UNUSED_SENDER));
     }
 
     public SimulatedHubs(Simulator simulator, HubSettings settings) {
@@ -51,7 +52,7 @@ public final class SimulatedHubs {
     public static SimulatedHubs createWithSnapshotInterval(int entryCount) {
         return new SimulatedHubs(
                 new Simulator(1, SHARD_COUNT),
-                new HubSettings(1, null, null, new JdkHttpSender()),
+                new HubSettings(1, null, null, UNUSED_SENDER),
                 RaftSettings.SHARD.withSnapshotInterval(entryCount));
     }
 

@@ -3,11 +3,11 @@ package com.valmere.escrow.cluster.supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.cluster.outbox.JdkHttpSender;
 import com.valmere.escrow.cluster.supplier.ChargeRecord.Charge;
 import com.valmere.escrow.cluster.supplier.StandInSupplier.Behavior;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.HttpSender.Answered;
-import com.valmere.escrow.hub.outbox.JdkHttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -20,7 +20,7 @@ public interface HttpSender {
         }
 
         /** Without a challenge, a 403 may be the receiver's decision about this one action. */
-        boolean isCredentialRefusal() {
+        public boolean isCredentialRefusal() {
             return status == 401 || status == 407 || (status == 403 && hasChallenge);
         }
     }

@@ -1,5 +1,7 @@
-package com.valmere.escrow.hub.outbox;
+package com.valmere.escrow.cluster.outbox;
 
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.runtime.Futures;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -91,13 +94,21 @@ public final class JdkHttpSender implements HttpSender {
 
     private static Result classifyFailure(Throwable failure, boolean isBodySent) {
         Throwable cause = Futures.unwrapFailure(failure);
-        // In TLS 1.3, the client sends the request before it learns that the server has refused the handshake.
-        if (cause instanceof SSLHandshakeException) {
-            return new NotSent("the TLS handshake failed: " + cause.getMessage());
+        // The client may take the body although the handshake has failed, and may wrap that failure.
+        for (Throwable nested = cause; nested != null; nested = nested.getCause()) {
+            if (isHandshakeFailure(nested)) {
+                return new NotSent("the TLS handshake failed: " + nested.getMessage());
+            }
         }
         // The exception's message is left out, because it may quote a URL that holds a secret.
         String reason = cause.getClass().getSimpleName();
         return isBodySent ? new Unanswered(reason) : new NotSent(reason);
+    }
+
+    /** A first record that is not TLS has no exception type of its own. Other TLS errors can follow the request. */
+    private static boolean isHandshakeFailure(Throwable failure) {
+        return failure instanceof SSLHandshakeException
+                || (failure instanceof SSLException && failure.toString().contains("Unrecognized SSL message"));
     }
 
     private static Answered parseAnswer(ResponseInfo response) {

@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.outbox;
+package com.valmere.escrow.cluster.outbox;
 
 import java.io.IOException;
 import java.net.http.HttpRequest;

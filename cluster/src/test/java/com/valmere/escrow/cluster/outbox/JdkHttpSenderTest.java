@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.outbox;
+package com.valmere.escrow.cluster.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,10 +8,12 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.HttpSender.Answered;
 import com.valmere.escrow.hub.outbox.HttpSender.NotSent;
 import com.valmere.escrow.hub.outbox.HttpSender.Result;
 import com.valmere.escrow.hub.outbox.HttpSender.Unanswered;
+import com.valmere.escrow.hub.outbox.Receiver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
