@@ -22,12 +22,13 @@ class DistributionTest {
         assertThat(runProcess(demo).requireSuccess())
                 .containsSubsequence(
                         "replayed",
+                        "Sell all 24 bottles: 201",
                         "409 insufficient_stock (partitioned)",
                         "409 blocked_while_partitioned",
                         "14 sold, 0 on hand, 2 owed",
                         "1 compensation: a backorder of 2 units",
                         "recorded 1 charge",
-                        "Hub 3: 5 operations, no difference");
+                        "Hub 3: 7 operations, no difference");
         assertThat(temporaryDirectory).isEmptyDirectory();
     }
 

@@ -45,7 +45,7 @@ class DocumentationTest {
     private Path directory;
 
     @Test
-    void theQuickStartSellsMilk(TestChain chain) {
+    void theQuickStartSellsADeliveryInACut(TestChain chain) {
         String quickStart =
                 CodeBlocks.readSection("README.md", "Valmere Escrow").get(1);
 
@@ -56,9 +56,11 @@ class DocumentationTest {
                 .replace("/tmp/chain", chain.getDirectory().toString())
                 .replace("\"till\": 7", "\"till\": " + TestChain.createUniqueNumber()));
 
-        assertThat(output).containsSubsequence("The cluster is up", "Imported 1 row", "\"type\":\"sale\"");
+        assertThat(output)
+                .containsSubsequence(
+                        "The cluster is up", "Imported 1 row", "\"type\":\"sale\"", "\"mode\":\"partitioned\"");
         chain.waitUntilMerged(1);
-        assertThat(chain.getHubs().getItem("milk").onHand()).isEqualTo(598);
+        assertThat(chain.getHubs().getItem("milk").onHand()).isEqualTo(4);
     }
 
     @Test

@@ -27,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 public final class Demo {
     private static final String SKU = "espresso-machine";
     private static final int STOCK = 12;
+    private static final String MILK_SKU = "milk";
+    private static final int MILK_QUANTITY = 24;
     private static final int RECLAIMED_SALE_QUANTITY = 2;
     private static final List<Integer> CUT_STORES = List.of(1);
 
@@ -82,6 +84,7 @@ public final class Demo {
     private void runSteps() throws IOException {
         cluster.startAll();
         narrator.printResult(client.getDeployment().nodes().size() + " nodes run, and both stores are connected.");
+        deliverMilk();
         allocateStock();
         sellWhileConnected();
         sellWhileCutOff();
@@ -91,10 +94,20 @@ public final class Demo {
         auditChain();
     }
 
+    private void deliverMilk() {
+        narrator.beginStep(
+                "Deliver " + MILK_QUANTITY + " bottles of milk to store 1",
+                "The goods join the store's slice: the units that it may sell without asking.");
+        hubs.putItem(MILK_SKU, Map.of("name", "Whole milk"));
+        hubs.waitForPropagation();
+        Map<String, ?> delivery = Map.of("lines", List.of(Till.createLine(MILK_SKU, MILK_QUANTITY)));
+        printExpectedResponse("Book the delivery", firstTill.postOperation("/v1/deliveries", delivery), 201);
+    }
+
     private void allocateStock() {
         narrator.beginStep(
                 "Stock " + STOCK + " espresso machines",
-                "The hubs give each store a slice: the units that it may sell without asking.");
+                "These lie in no store yet, so the hubs split them into slices.");
         hubs.putItem(SKU, Map.of("name", "Espresso machine"));
         hubs.adjustItem(SKU, Map.of("quantity", STOCK, "reason", "launch", "allocation", "even"), "launch");
         hubs.waitForPropagation();
@@ -123,8 +136,10 @@ public final class Demo {
                 "Its link now drops everything. It keeps selling, but only its slice. Unique\nactions are refused, and irreversible ones are queued.");
         cluster.getLinks().cutStores(CUT_STORES);
         narrator.waitUntil("store 1 notices the cut", () -> isInMode(firstTill, "partitioned"));
+        printExpectedResponse(
+                "Sell all " + MILK_QUANTITY + " bottles", firstTill.sellItem(MILK_SKU, MILK_QUANTITY), 201);
         long slice = firstTill.getSlice(SKU);
-        printExpectedResponse("Sell the whole slice of " + slice, firstTill.sellItem(SKU, slice), 201);
+        printExpectedResponse("Sell the whole slice of " + slice + " machines", firstTill.sellItem(SKU, slice), 201);
         printExpectedResponse("Sell one more", firstTill.sellItem(SKU, 1), 409);
         printExpectedResponse(
                 "Issue a gift card", firstTill.postOperation("/v1/gift-cards", Map.of("amount", 5_000)), 409);
