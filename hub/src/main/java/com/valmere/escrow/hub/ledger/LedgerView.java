@@ -107,6 +107,13 @@ public final class LedgerView implements AutoCloseable {
             for (FrozenHolder holder : holders) {
                 digests[holder.store()] += SliceDigest.hashSlice(item.getKey(), item.getHeld(holder));
             }
+            item.forEachCellStore(store -> {
+                FrozenHolder holder = holderByStore.get(store);
+                if (holder != null) {
+                    digests[store] += SliceDigest.hashStandby(item.getKey(), item.getStandby(holder))
+                            + SliceDigest.hashStock(item.getKey(), item.getStock(holder));
+                }
+            });
         }
         for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
             Escrow escrow = frozenTable.getBalance(index);
