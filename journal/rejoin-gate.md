@@ -63,3 +63,21 @@ the earlier form still passes. The test now runs both cases, with the third node
 | Witnessed numbers are not recovered from the log | Missed | Caught | Caught |
 | A follower does not witness its leader | Caught | Missed | Caught |
 | A leader does not witness its followers | Missed | Caught | Caught |
+
+## The false alarm was not acceptable
+
+The runbook for rotating credentials ends with `chown -R`. That invalidated all three directories of a store without a sign, and
+the next power cut stopped its tills. The marker's metadata cannot tell `chown` from `cp -a` over the existing files: both change
+only the change time.
+
+| Evidence in its place | Misses | Used |
+|---|---|---|
+| The marker's modification time | `cp -a` | Yes. A write sets both times to one value, so existing seals stay valid |
+| A running node renews its seal | `chown` of a stopped node | No |
+| Open if all three nodes are suspect and agree | A start with two nodes; a whole group restored in place | No |
+| A symbolic link, which `cp -a` replaces | Tools that follow links | No |
+| A file named after the last record's number, which a copy over the files leaves in place | A tool that also deletes extra files, and keeps inodes and times | Yes |
+
+The file is renamed after every record, without a sync. A limit of one rename in 50 ms was dropped, because it misses a copy from just
+before a kill. In a loop of 4,000 writes and fsyncs on ext4, on a busy machine, a rename took 19 µs at the median and 109 µs at p99.
+The fsync took 193 µs with renames and 204 µs without. The effect on a sale was not measured.

@@ -17,7 +17,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.node }} runs, but has not caught up and does not vote.'
+          summary: '{{ $labels.node }} runs, but has not caught up or has no quorum.'
 
       - alert: EscrowNodeRestarting
         expr: changes(process_start_time_seconds{job="escrow"}[30m]) >= 3

@@ -1266,11 +1266,11 @@ paths:
     get:
       tags: [node]
       operationId: getReadiness
-      summary: Check that the node has caught up and may vote
+      summary: Check that the node has caught up, may vote and is part of a quorum
       security: []
       responses:
         '200': {description: The node is ready.}
-        '503': {description: The node is still catching up.}
+        '503': {description: The node is catching up or has no quorum.}
   /metrics:
     get:
       tags: [node]

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ForkTest {
     private static final int SNAPSHOT_INTERVAL = 30;
+    /** Schedules that have left the group without a leader, or a member on the other branch. */
+    private static final long[] REGRESSION_SEEDS = {54, 207, 869};
 
     private TestGroup group;
     private Member intact;
@@ -45,7 +47,9 @@ class ForkTest {
 
     static LongStream getSeeds() {
         Long endSeed = Long.getLong("seeds");
-        return endSeed == null ? Seeds.selectSeeds(0, 40) : LongStream.range(0, endSeed);
+        return endSeed == null
+                ? LongStream.concat(LongStream.of(REGRESSION_SEEDS), Seeds.selectSeeds(0, 40))
+                : LongStream.range(0, endSeed);
     }
 
     /** The old branch ends in a lower, the same or a higher term, and either branch may be compacted. */
@@ -123,6 +127,33 @@ class ForkTest {
             survivingIds.addAll(member.readPreservedIds());
         }
         assertThat(survivingIds).containsAll(group.acknowledgedIds);
+    }
+
+    @Test
+    void detectsAForkThatOnlyTheSnapshotReveals() throws IOException {
+        createFork(1, 0, 10, 20);
+        runElections(2);
+        group.commitCommands(5 * SNAPSHOT_INTERVAL);
+
+        reconnectIntactMember(true);
+        group.awaitConvergence();
+
+        assertThat(intact.readPreservedIds()).isEqualTo(oldBranchIds);
+    }
+
+    @Test
+    void beginsANewRangeWithinATermAfterALostConnection() throws IOException {
+        startGroup(1);
+        lagging.host.crash();
+        group.simulator.runFor(100);
+        group.commitCommands(3);
+        intact.host.crash();
+
+        try (StoppedReplica replica = new StoppedReplica(intact.getDisk())) {
+            assertThat(replica.getLog().getLineage().getRangesFrom(1))
+                    .filteredOn(range -> range.getTerm() == replica.getLog().getTerm())
+                    .hasSize(2);
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,24 @@ class DiskFaultTest {
         byte[] intactBytes = Files.readAllBytes(eventLog);
         restartNodes(List.of(storeNode), _ -> faults.flipBit(eventLog));
         waitUntilAsserted(() -> assertThat(Files.readAllBytes(eventLog)).startsWith(intactBytes));
+    }
+
+    @Test
+    void aMajorityResumesAfterAChown() throws IOException {
+        List<NodeId> nodes = getPeers(STORE_MEMBER);
+        cluster.killNodes(nodes);
+        for (NodeId node : nodes) {
+            try (Stream<Path> paths = Files.walk(faults.getDataDirectory(node))) {
+                for (Path path : paths.toList()) {
+                    Files.setOwner(path, Files.getOwner(path));
+                }
+            }
+        }
+
+        cluster.startNodes(nodes);
+
+        faults.waitUntilReady(nodes);
+        waitForProgress();
     }
 
     @Test

@@ -15,7 +15,7 @@ final class ProcessMetrics {
         File dataDirectory = new File(config.dataDirectory());
         Runtime runtime = Runtime.getRuntime();
         metrics.registerGauge(
-                "escrow_node_ready", "1 if the node has caught up and may vote.", () -> node.isReady() ? 1 : 0);
+                "escrow_node_ready", "1 if the node has caught up and has a quorum.", () -> node.isReady() ? 1 : 0);
         metrics.registerGauge(
                 "process_start_time_seconds", "Unix time at which the node started.", () -> startTimeSeconds);
         metrics.registerGauge(
