@@ -63,6 +63,37 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>list-jars</id>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <prefix>.</prefix>
+              <outputFile>${project.build.directory}/lib/classpath.txt</outputFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>unpack-native-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni,netty-tcnative-boringssl-static,netty-transport-native-epoll</includeArtifactIds>
+              <includes>linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>linux/(\w+)/libzstd-jni.*</pattern>
+                  <replacement>libzstd-jni-$1.so</replacement>
+                </fileMapper>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+              </fileMappers>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -69,3 +69,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, role: store, group: '2'}
             exp_annotations: {summary: 'The store group 2 answers over 5% of requests with 429 or 5xx.'}
+
+  - name: a store's clock is compared with the hubs', and a hub's with the scrape time
+    interval: 1m
+    input_series:
+      - {series: 'escrow_store_clock_offset_seconds{node="store-1-1"}', values: -172800x20}
+      - {series: 'escrow_store_clock_offset_seconds{node="store-1-2"}', values: 2x20}
+      - {series: 'escrow_clock_time_seconds{node="hub-1-1"}', values: 300+60x20}
+      - {series: 'escrow_clock_time_seconds{node="hub-2-1"}', values: 0+60x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: EscrowClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warning, node: store-1-1}
+            exp_annotations: {summary: The clock of store-1-1 is wrong by 2d 0h 0m 0s.}
+          - exp_labels: {severity: warning, node: hub-1-1}
+            exp_annotations: {summary: The clock of hub-1-1 is wrong by 5m 0s.}

@@ -25,6 +25,15 @@ groups:
         annotations:
           summary: '{{ $labels.node }} restarted {{ $value }} times in 30 minutes.'
 
+      - alert: EscrowClockWrong
+        expr: >
+          abs(escrow_store_clock_offset_seconds) > 60
+          or abs(escrow_clock_time_seconds - timestamp(escrow_clock_time_seconds)) > 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The clock of {{ $labels.node }} is wrong by {{ $value | humanizeDuration }}.'
+
       - alert: EscrowDiskAlmostFull
         expr: escrow_disk_free_bytes / escrow_disk_size_bytes < 0.1
         for: 10m
@@ -144,6 +153,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node's certificate expires in less than 90 days."
+
+      - alert: EscrowAuthorityExpiring
+        expr: min(escrow_authority_expiry_time_seconds) - time() < 365 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate authority expires in less than a year.
 
       - alert: EscrowCredentialsInvalid
         expr: escrow_credentials_current == 0

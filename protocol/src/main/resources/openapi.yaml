@@ -1283,6 +1283,24 @@ paths:
             text/plain:
               schema: {type: string}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/certificate:
+    put:
+      tags: [node]
+      operationId: extendCertificate
+      summary: Give the node a later certificate for its present key, with any token that it accepts
+      description: Used by `escrow credentials extend-certificates`. Any other certificate gets 400.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [certificate]
+              properties:
+                certificate: {type: string, description: The DER encoding in Base64.}
+      responses:
+        '200': {description: 'The certificate is saved, and in use within a few seconds.'}
+        default: {$ref: '#/components/responses/Problem'}
   /openapi.yaml:
     get:
       tags: [node]

@@ -1,5 +1,7 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.api.CertificateExtension;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.config.CredentialRotation;
 import com.valmere.escrow.cluster.config.NodePlacement;
@@ -21,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
             CredentialsCommand.ShowToken.class,
             CredentialsCommand.RotateToken.class,
             CredentialsCommand.RetireTokens.class,
+            CredentialsCommand.ExtendCertificates.class,
             CredentialsCommand.RenewCertificates.class,
             CredentialsCommand.RotateAuthority.class,
             CredentialsCommand.RevokeNode.class,
@@ -129,6 +132,33 @@ final class CredentialsCommand {
         @Override
         void executeWith(CredentialRotation rotation) throws IOException {
             reportChange(rotation.retireTokens(token.name));
+        }
+    }
+
+    @Command(
+            name = "extend-certificates",
+            description = {
+                "Sends every running node a certificate for its present key that is valid for five years from now.",
+                "No file needs copying. Exits with 1 if a node did not receive it. Run it from a timer."
+            },
+            footer = "  escrow credentials extend-certificates --dir chain")
+    static final class ExtendCertificates extends BaseCommand {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Override
+        void execute() throws IOException {
+            try (DeploymentClient client = new DeploymentClient(directory.getDirectory())) {
+                List<String> errors = new CertificateExtension(directory.getDirectory(), client).extendCertificates();
+                int nodeCount = client.getDeployment().nodes().size();
+                errors.forEach(getErrorOutput()::println);
+                getOutput()
+                        .printf("Extended the certificates of %d of %d nodes.%n", nodeCount - errors.size(), nodeCount);
+                if (!errors.isEmpty()) {
+                    throw new CommandException(
+                            "the nodes above keep their certificates. Repeat this command when they are reachable and have the files of the latest 'escrow host export'.");
+                }
+            }
         }
     }
 

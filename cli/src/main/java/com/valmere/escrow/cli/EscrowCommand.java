@@ -1,6 +1,7 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cli.bench.BenchCommand;
+import com.valmere.escrow.cluster.node.NativeLibraries;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.List;
 import picocli.CommandLine;
@@ -39,6 +40,7 @@ public final class EscrowCommand {
             CommandLine.HelpCommand.class);
 
     public static void main(String[] arguments) {
+        NativeLibraries.selectInstalledZstd();
         // Reading the annotations of every subcommand would take longer than a short command itself.
         List<Class<?>> namedSubcommands = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0

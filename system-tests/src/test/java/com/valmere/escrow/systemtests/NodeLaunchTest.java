@@ -3,17 +3,21 @@ package com.valmere.escrow.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.CommandResult;
+import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 @ExtendWith(ChainExtension.class)
 class NodeLaunchTest {
-    /** A node also runs without the cache and without BoringSSL, so no other test would notice their loss. */
+    /** A node also runs without the cache and without BoringSSL, so no other test would notice their loss. A
+     * deleted library would have come from the temporary directory, which a host may mount noexec. */
     @Test
     void everyNodeMapsTheAotCacheAndTheNativeLibraries(TestChain chain) throws IOException {
         JsonNode nodes =
@@ -23,7 +27,30 @@ class NodeLaunchTest {
         for (JsonNode node : nodes) {
             String mappings =
                     Files.readString(Path.of("/proc", node.required("pid").asString(), "maps"));
-            assertThat(mappings).as("memory of %s", node.path("id")).contains(".aot", "netty_tcnative");
+            assertThat(mappings)
+                    .as("memory of %s", node.path("id"))
+                    .contains(".aot", "/lib/native/libnetty_tcnative", "/lib/native/libzstd-jni")
+                    .doesNotContain(".so (deleted)");
         }
+    }
+
+    @Test
+    void aNodeThatCannotLoadZstdFailsAtItsStart(TestChain chain, @TempDir Path directory) throws IOException {
+        Path library = Files.createFile(directory.resolve("empty.so"));
+
+        assertThat(runFailingNode(chain, "-DZstdNativePath=" + library))
+                .contains("cannot start: cannot load the zstd library from " + library);
+    }
+
+    @Test
+    void aNodeWhoseRuntimeLacksAModuleFailsAtItsStart(TestChain chain) {
+        assertThat(runFailingNode(chain, "-XX:AOTMode=off --limit-modules java.se"))
+                .contains("cannot start", "lacks the module jdk.management");
+    }
+
+    private static String runFailingNode(TestChain chain, String javaOptions) {
+        ProcessBuilder node = Distribution.buildCommand("node", "--dir", chain.getDirectory(), "store-1-1");
+        node.environment().put("ESCROW_STORE_JAVA_OPTIONS", javaOptions);
+        return CommandResult.runProcess(node).requireFailure(1);
     }
 }

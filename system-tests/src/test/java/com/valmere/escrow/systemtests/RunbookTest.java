@@ -117,8 +117,8 @@ class RunbookTest {
         String previousExpiry = readCertificateExpiry(NodeId.ofStore(1, 1));
         int saleCount;
         try (SalesLoad load = new SalesLoad(List.of(createTill(1)), SKU)) {
-            hosts.runAsOperator(CodeBlocks.readSection("docs/security.md", "Node certificates")
-                    .getFirst());
+            hosts.runAsOperator(
+                    CodeBlocks.readSection("docs/security.md", "Node keys").getFirst());
             installFiles(INITIAL_HOSTS);
             waitUntilAsserted(() ->
                     assertThat(readCertificateExpiry(NodeId.ofStore(1, 1))).isNotEqualTo(previousExpiry));

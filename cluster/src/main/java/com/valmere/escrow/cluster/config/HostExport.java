@@ -35,6 +35,10 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
         for (NodePlacement node : hostNodes) {
             copyFile(source.getConfigFile(node.id()), target.getConfigFile(node.id()));
             copyFile(source.getCredentialsFile(node.id()), target.getCredentialsFile(node.id()));
+            Path certificateFile = ExtendedCertificate.getFile(source.getCredentialsFile(node.id()));
+            if (Files.exists(certificateFile)) {
+                copyFile(certificateFile, ExtendedCertificate.getFile(target.getCredentialsFile(node.id())));
+            }
         }
         copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());
         ConfigFiles.writeJson(target.getDeploymentFile(), selectPeers(hostNodes));

@@ -77,13 +77,17 @@ public record Secrets(
         return bytes;
     }
 
+    public CertificateAuthority createIssuer() {
+        return new CertificateAuthority(authorities.get(issuerIndex));
+    }
+
     /** Returns credentials with a new private key. Thread-safe while the collections do not change. */
     NodeCredentials issueCredentials(NodePlacement node) {
         CertificateSubject subject = new CertificateSubject(node.id(), generations.getOrDefault(node.id(), 0));
         Map<NodeId, Integer> minGenerations = new HashMap<>(generations);
         minGenerations.keySet().removeIf(peer -> !node.id().canCommunicateWith(peer));
         return new NodeCredentials(
-                new CertificateAuthority(authorities.get(issuerIndex)).issueNodeKey(subject, node.advertisedHost()),
+                createIssuer().issueNodeKey(subject, node.advertisedHost()),
                 authorities.stream().map(CertifiedKey::certificate).toList(),
                 minGenerations,
                 TokenName.listAcceptedBy(node.id()).stream()

@@ -1,15 +1,18 @@
 package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.cluster.config.ConfigFiles;
+import com.valmere.escrow.cluster.config.ExtendedCertificate;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,7 @@ final class CredentialsFile {
 
     private final NodeId node;
     private final Path file;
+    private final Path certificateFile;
     private volatile Authenticator authenticator;
     private String loadedVersion;
     private boolean isCurrent = true;
@@ -27,6 +31,7 @@ final class CredentialsFile {
     CredentialsFile(NodeId node, Path file) throws IOException {
         this.node = node;
         this.file = file;
+        this.certificateFile = ExtendedCertificate.getFile(file);
         this.loadedVersion = readVersion();
         this.authenticator = loadAuthenticator();
     }
@@ -63,7 +68,17 @@ final class CredentialsFile {
         });
     }
 
+    /** Verifies and saves {@code extended}, which the next poll loads. Blocks, and is thread-safe. */
+    void saveCertificate(ExtendedCertificate extended) throws CertificateException, IOException {
+        authenticator.verifyExtension(CertifiedKey.parseCertificate(extended.certificate()));
+        ConfigFiles.writeJson(certificateFile, extended);
+    }
+
     private String readVersion() {
+        return readVersion(file) + " " + readVersion(certificateFile);
+    }
+
+    private static String readVersion(Path file) {
         try {
             BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
             return attributes.fileKey() + " " + attributes.lastModifiedTime().toMillis() + " " + attributes.size();
@@ -74,9 +89,24 @@ final class CredentialsFile {
 
     private Authenticator loadAuthenticator() throws IOException {
         try {
-            return new Authenticator(node, ConfigFiles.readJson(file, NodeCredentials.class));
+            NodeCredentials credentials = ConfigFiles.readJson(file, NodeCredentials.class);
+            Authenticator original = new Authenticator(node, credentials);
+            return Files.exists(certificateFile) ? applyExtension(original, credentials) : original;
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** An extension becomes obsolete when the credentials get a new key, so an unusable one is not an error. */
+    private Authenticator applyExtension(Authenticator original, NodeCredentials credentials) {
+        try {
+            byte[] certificate = ConfigFiles.readJson(certificateFile, ExtendedCertificate.class)
+                    .certificate();
+            original.verifyExtension(CertifiedKey.parseCertificate(certificate));
+            return new Authenticator(node, credentials.withCertificate(certificate));
+        } catch (GeneralSecurityException | IOException e) {
+            LOGGER.info("ignoring {}: {}", certificateFile, e.getMessage());
+            return original;
         }
     }
 }

@@ -54,6 +54,7 @@ public final class Installation {
         if (directory == null) {
             return List.of("-cp", getClassPath());
         }
+        StartupChecks.checkJars(Path.of(directory));
         List<Path> jars = listNodeJars(Path.of(directory));
         AotCache cache = new AotCache(javaCommand, jars);
         List<Path> cacheDirectories = List.of(Path.of(directory), fallbackDirectory);

@@ -79,9 +79,12 @@ public final class NodeCommandLine {
      */
     public static List<String> buildCommand(NodeId.Role role, Path configFile) {
         List<String> command = new ArrayList<>(JAVA_COMMAND);
+        command.addAll(NativeLibraries.getJavaOptions());
+        List<String> sharedCommand = List.copyOf(command);
         command.addAll(role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS);
         command.addAll(Installation.getClassOptions(
-                JAVA_COMMAND, configFile.toAbsolutePath().resolveSibling("..").normalize()));
+                sharedCommand, configFile.toAbsolutePath().resolveSibling("..").normalize()));
+
         command.addAll(readUserOptions(role));
         command.add(NodeMain.class.getName());
         command.add(configFile.toAbsolutePath().toString());

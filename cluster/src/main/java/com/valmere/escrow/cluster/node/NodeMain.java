@@ -42,6 +42,7 @@ public final class NodeMain {
 
     private static void runNode(NodeConfig config) throws IOException {
         System.setProperty(JsonLogConfigurator.NODE_PROPERTY, config.id().toString());
+        StartupChecks.checkRuntime();
         NodeProcess process = startProcess(config);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             getLogger().info("shutting down");

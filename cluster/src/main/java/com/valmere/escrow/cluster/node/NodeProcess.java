@@ -106,6 +106,7 @@ final class NodeProcess implements AutoCloseable {
     private void registerNode(Node startedNode) {
         node = startedNode;
         SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown, metrics);
+        CertificateEndpoint.register(router, loop, credentials);
         startedNode.registerRoutes(router);
         credentials.watchFile(loop, network::closeRevokedConnections);
         if (startedNode instanceof StoreNode store) {

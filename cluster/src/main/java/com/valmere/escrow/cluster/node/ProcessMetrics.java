@@ -23,6 +23,14 @@ final class ProcessMetrics {
                 "Unix time at which the node's certificate expires.",
                 () -> credentials.getAuthenticator().getExpiryTime().getEpochSecond());
         metrics.registerGauge(
+                "escrow_authority_expiry_time_seconds",
+                "Unix time at which the newest certificate authority expires.",
+                () -> credentials.getAuthenticator().getAuthorityExpiryTime().getEpochSecond());
+        metrics.registerGauge(
+                "escrow_clock_time_seconds",
+                "Unix time on the node's clock.",
+                () -> Instant.now().getEpochSecond());
+        metrics.registerGauge(
                 "escrow_credentials_current",
                 "0 if the credentials file changed and cannot be loaded.",
                 () -> credentials.isCurrent() ? 1 : 0);

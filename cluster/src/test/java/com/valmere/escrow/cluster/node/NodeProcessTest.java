@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.config.ChainSettings;
+import com.valmere.escrow.cluster.config.ConfigFiles;
+import com.valmere.escrow.cluster.config.CredentialRotation;
 import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.cluster.config.ExtendedCertificate;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.config.TokenName;
@@ -16,6 +20,8 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.transport.Address;
+import com.valmere.escrow.transport.security.CertificateAuthority;
+import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -25,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -110,6 +117,33 @@ class NodeProcessTest {
     }
 
     @Test
+    void usesAnExtendedCertificateAlsoAfterARestartUntilItsKeyIsReplaced() throws Exception {
+        Path file = directory.getCredentialsFile(NODE);
+        Instant originalExpiryTime = readExpiryTime(file);
+        Instant issueTime = Instant.now().plus(Duration.ofDays(365));
+        byte[] certificate = new CertificateAuthority(
+                        directory.readSecrets().authorities().getFirst(), () -> issueTime)
+                .extendCertificate(
+                        ConfigFiles.readJson(file, NodeCredentials.class).key(), Address.LOOPBACK_HOST);
+        String token = directory.readSecrets().getToken(TokenName.METRICS);
+        String originalSample = readExpirySample(token);
+
+        new ApiClient(client, List.of(URI.create("http://" + config.httpListenAddress())), token)
+                .sendRequest("PUT", "/v1/certificate", new ExtendedCertificate(certificate))
+                .requireSuccess();
+
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1), () -> !readExpirySample(token).equals(originalSample)))
+                .isTrue();
+        Instant extendedExpiryTime = readExpiryTime(file);
+        assertThat(extendedExpiryTime).isAfterOrEqualTo(originalExpiryTime.plus(Duration.ofDays(365)));
+
+        new CredentialRotation(directory).revokeNode(NODE);
+
+        assertThat(readExpiryTime(file)).isBefore(extendedExpiryTime);
+    }
+
+    @Test
     void formatsOnlyAnEmptyDataDirectoryThatIsNotInUse() throws IOException {
         Path stoppedNode = directory.getConfigFile(NodeId.ofHub(2, 1));
         DataDirectories.formatDirectory(stoppedNode);
@@ -144,6 +178,19 @@ class NodeProcessTest {
     void closesItsDataDirectoryToOtherUsers() throws IOException {
         assertThat(Files.getPosixFilePermissions(Path.of(config.dataDirectory())))
                 .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
+    private static Instant readExpiryTime(Path credentialsFile) throws IOException {
+        return new CredentialsFile(NODE, credentialsFile).getAuthenticator().getExpiryTime();
+    }
+
+    private String readExpirySample(String token) {
+        return sendGet("/metrics", token)
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("escrow_certificate_expiry_time_seconds"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private HttpResponse<String> sendGet(String path, String token) {

@@ -13,7 +13,6 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +29,9 @@ public final class Authenticator {
 
     private record AcceptedToken(TokenRole role, byte[] digest) {}
 
+    private final NodeId node;
     private final X509Certificate certificate;
-    private final List<X509Certificate> authorities = new ArrayList<>();
+    private final Authorities authorities;
     private final Map<NodeId, Integer> minGenerations;
     private final List<AcceptedToken> tokens;
     private final SslContext peerClientContext;
@@ -40,15 +40,14 @@ public final class Authenticator {
 
     /** Fails unless {@code credentials} belong to {@code node}. */
     public Authenticator(NodeId node, NodeCredentials credentials) throws GeneralSecurityException, SSLException {
+        this.node = node;
         PrivateKey privateKey = credentials.key().parsePrivateKey();
         certificate = CertifiedKey.parseCertificate(credentials.key().certificate());
         NodeId owner = CertificateSubject.parse(certificate).node();
         if (!owner.equals(node)) {
             throw new CertificateException("the certificate belongs to " + owner + ", not to " + node);
         }
-        for (byte[] authority : credentials.authorities()) {
-            authorities.add(CertifiedKey.parseCertificate(authority));
-        }
+        authorities = new Authorities(credentials.authorities());
         minGenerations = credentials.minGenerations();
         tokens = credentials.tokens().stream()
                 .map(token -> new AcceptedToken(token.role(), HexFormat.of().parseHex(token.sha256())))
@@ -85,19 +84,46 @@ public final class Authenticator {
 
     /**
      * Returns the node that a certificate names, once a handshake has verified its signature. Fails if the certificate
-     * is revoked, or if its authority was retired after that handshake.
+     * is revoked or expired, or if its authority was retired after that handshake.
      */
     public NodeId identifyPeer(X509Certificate peerCertificate) throws CertificateException {
         CertificateSubject subject = CertificateSubject.parse(peerCertificate);
         if (subject.generation() < minGenerations.getOrDefault(subject.node(), 0)) {
             throw new CertificateException("the certificate of " + subject.node() + " is revoked");
         }
-        if (authorities.stream()
-                .map(X509Certificate::getSubjectX500Principal)
-                .noneMatch(peerCertificate.getIssuerX500Principal()::equals)) {
-            throw new CertificateException("the certificate of " + subject.node() + " is from a retired authority");
+        authorities.getIssuer(peerCertificate);
+        Instant expiryTime = CertificateValidity.parse(peerCertificate).expiryTime();
+        if (isExpired(subject.node(), expiryTime)) {
+            throw new CertificateException("the certificate of " + subject.node() + " expired at " + expiryTime);
         }
         return subject.node();
+    }
+
+    /**
+     * A store does not trust its own clock. It knows only that its certificate's issue time has passed, and applies that
+     * to the hubs alone, because its nodes must form a quorum at any date.
+     */
+    private boolean isExpired(NodeId peer, Instant expiryTime) {
+        return switch (node.role()) {
+            case HUB -> expiryTime.isBefore(Instant.now());
+            case STORE ->
+                peer.role() == NodeId.Role.HUB
+                        && expiryTime.isBefore(
+                                CertificateValidity.parse(certificate).issueTime());
+        };
+    }
+
+    /** Fails unless {@code extended} is this node's certificate, signed again with the same or a later expiry. */
+    public void verifyExtension(X509Certificate extended) throws CertificateException {
+        authorities.verifySignature(extended);
+        if (!extended.getPublicKey().equals(certificate.getPublicKey())
+                || !extended.getSubjectX500Principal().equals(certificate.getSubjectX500Principal())) {
+            throw new CertificateException(
+                    "the certificate is not for the key and subject that " + node + " has loaded");
+        }
+        if (CertificateValidity.parse(extended).expiryTime().isBefore(getExpiryTime())) {
+            throw new CertificateException("the certificate expires before the current one, at " + getExpiryTime());
+        }
     }
 
     /** Returns the role of {@code token}, or null for an unknown one. Its timing reveals nothing about valid tokens. */
@@ -112,6 +138,11 @@ public final class Authenticator {
     }
 
     public Instant getExpiryTime() {
-        return certificate.getNotAfter().toInstant();
+        return CertificateValidity.parse(certificate).expiryTime();
+    }
+
+    /** Returns when the newest authority expires, after which some HTTPS clients refuse the node. */
+    public Instant getAuthorityExpiryTime() {
+        return List.of(authorities.getAcceptedIssuers()).getLast().getNotAfter().toInstant();
     }
 }

@@ -18,4 +18,9 @@ public record NodeCredentials(
         List<byte[]> authorities,
         Map<NodeId, Integer> minGenerations,
         List<TokenHash> tokens,
-        byte[] giftCardSecret) {}
+        byte[] giftCardSecret) {
+    public NodeCredentials withCertificate(byte[] certificate) {
+        return new NodeCredentials(
+                new CertifiedKey(key.privateKey(), certificate), authorities, minGenerations, tokens, giftCardSecret);
+    }
+}

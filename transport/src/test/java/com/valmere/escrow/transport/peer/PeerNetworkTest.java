@@ -11,6 +11,7 @@ import com.valmere.escrow.transport.Address;
 import com.valmere.escrow.transport.TestCredentials;
 import com.valmere.escrow.transport.TestLoop;
 import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertifiedKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,11 @@ class PeerNetworkTest {
             network.addDisconnectListener(disconnects::add);
             address = testLoop.listen(network::acceptConnection);
             nodes.add(this);
+        }
+
+        TestNode setCertificateAge(int ageYears) {
+            authenticator = credentials.createAuthenticator(id, credentials.issueKey(id, ageYears));
+            return this;
         }
 
         TestNode addRoute(TestNode peer) {
@@ -202,12 +208,48 @@ class PeerNetworkTest {
     }
 
     @Test
+    void rejectsACertificateWithAnInvalidSignature() throws Exception {
+        TestNode hub = new TestNode(HUB);
+        TestNode store = new TestNode(STORE).addRoute(hub);
+        CertifiedKey key = credentials.issueKey(STORE, 0);
+        key.certificate()[key.certificate().length - 1] ^= 1;
+        store.authenticator = credentials.createAuthenticator(STORE, key);
+
+        assertRejected(store, HUB, hub, hub);
+    }
+
+    @Test
     void rejectsAnotherNodeAtTheDialedAddress() throws Exception {
         TestNode otherHub = new TestNode(NodeId.ofHub(2, 1));
         TestNode store = new TestNode(STORE);
         store.addresses.put(HUB, otherHub.address);
 
         assertRejected(store, HUB, otherHub, store);
+    }
+
+    @Test
+    void nodesOfOneStoreAcceptAnExpiredCertificateInBothDirections() throws Exception {
+        TestNode acceptor = new TestNode(NodeId.ofStore(1, 2));
+        TestNode expired = new TestNode(STORE).setCertificateAge(6).addRoute(acceptor);
+        TestNode dialer = new TestNode(NodeId.ofStore(1, 3)).addRoute(expired);
+
+        expired.deliver(acceptor, Channel.RAFT, "vote");
+        dialer.deliver(expired, Channel.RAFT, "vote");
+    }
+
+    @Test
+    void aHubRejectsAnExpiredStore() throws Exception {
+        TestNode hub = new TestNode(HUB);
+
+        assertRejected(new TestNode(STORE).setCertificateAge(6).addRoute(hub), HUB, hub, hub);
+    }
+
+    @Test
+    void aStoreRejectsAHubThatExpiredBeforeItsOwnCertificateWasIssued() throws Exception {
+        TestNode hub = new TestNode(HUB).setCertificateAge(6);
+        TestNode store = new TestNode(STORE).addRoute(hub);
+
+        assertRejected(store, HUB, hub, store);
     }
 
     @Test
