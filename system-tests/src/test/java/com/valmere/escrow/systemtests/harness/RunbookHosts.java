@@ -15,13 +15,13 @@ import java.util.regex.Pattern;
 /**
  * Runs the commands of the runbooks without root. Each of their hosts is a loopback address and a directory, which
  * replaces {@code /var/lib/escrow}. {@code host start|stop} replaces {@code systemctl}, {@code escrow} runs in this
- * JVM, and the lines that install the program or change a file's owner are skipped.
+ * JVM, the current user owns the files, and the lines that install the program are skipped.
  */
 public final class RunbookHosts implements AutoCloseable {
     private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
     private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
     private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|\\w+\\.csv)\\b");
-    private static final Pattern NEEDS_ROOT = Pattern.compile("^(useradd|chown) |/opt/escrow(?!/bin)");
+    private static final Pattern NEEDS_ROOT = Pattern.compile("^useradd |/opt/escrow(?!/bin)");
     private static final int PORTS_PER_HOST = 4;
 
     private final Path root;
@@ -78,6 +78,7 @@ public final class RunbookHosts implements AutoCloseable {
                         .replace("systemctl enable --now", "systemctl start")
                         .replace("systemctl start escrow.target", "escrow host start" + hostOptions)
                         .replace("systemctl stop escrow.target", "escrow host stop" + hostOptions)
+                        .replace("chown -R escrow:", "chown -R $(id -u):$(id -g)")
                         .replace(" /backup/", " backup/")
                         .replace("$HOST", host)
                         .replace("/var/lib/escrow", "@directory"),
