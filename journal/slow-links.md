@@ -24,6 +24,9 @@ Three more causes of the same kind were found by reading:
 - The allowance directory repeats a request after 2 s, so a slow link queues copies of its pages. Directives now overtake
   them. The copies are still sent.
 
+On real processes, one run each, the store stayed connected in every 200 ms sample and received the whole catalog: 400,000
+products over 3 Mbit/s with 2 shards, and 120,000 over 256 kbit/s with 8.
+
 ## The leader without an uplink
 
 | Option | Verdict |
