@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  * A chain's traffic. Immutable; the seed and the accepted operations determine every generated operation.
  *
  * <p>Generated operations differ from parsed ones in two ways: an item key is an index into {@link #getProducts()}, and
- * a gift card's {@code codeSuffix} is its whole code. {@link #createWriter()} turns them into request bodies.
+ * a gift card's {@code codeSuffix} is its whole code. {@link #createWriter} turns them into request bodies.
  */
 public record Traffic(long seed, StoreSizes stores, BasketModel baskets, Members members, OperationMix mix) {
     public static Traffic createSynthetic(
@@ -40,8 +40,7 @@ public record Traffic(long seed, StoreSizes stores, BasketModel baskets, Members
         return new SplittableRandom(HashCommon.murmurHash3(HashCommon.murmurHash3(seed) ^ streamId));
     }
 
-    public OperationWriter createWriter() {
-        List<Product> products = getProducts();
+    public static OperationWriter createWriter(List<Product> products) {
         return new OperationWriter(index -> products.get((int) index).sku(), Operation.GiftCardAmount::codeSuffix);
     }
 }

@@ -81,7 +81,7 @@ class TrafficTest {
         assertThat(byType.get(OperationType.RETURN)).hasSizeBetween(900, 1_100);
         assertThat(SALES).anyMatch(sale -> sale.giftCard() != null);
         byType.forEach((type, requests) -> requests.stream().limit(100).forEach(request -> {
-            byte[] body = TRAFFIC.createWriter().encodeRequest(request);
+            byte[] body = Traffic.createWriter(TRAFFIC.getProducts()).encodeRequest(request);
             assertThat(parser.parseRequest(type, body, "CODE").request().identity())
                     .isEqualTo(request.identity());
         }));
@@ -142,14 +142,16 @@ class TrafficTest {
 
     @Test
     void recordedBasketsAreReplayedInOrder() {
-        BasketModel model = new RecordedBaskets(List.of("\uFEFFmilk, tea", "", "milk,,"), new StoreSizes(1, 1));
+        BasketModel model = new RecordedBaskets(
+                BasketFile.parseRows(List.of("\uFEFFmilk, tea", "", "milk,,")), new StoreSizes(1, 1));
         BasketModel.Source source = model.createSource(1, new SplittableRandom(1));
 
         assertThat(model.getProducts())
                 .containsExactly(new Product("milk", false, 604_800, false), new Product("tea", false, 302_400, false));
         assertThat(Stream.generate(() -> source.createBasket(0).size()).limit(4))
                 .containsExactlyInAnyOrder(1, 1, 2, 2);
-        assertThatThrownBy(() -> new RecordedBaskets(List.of("milk", "x".repeat(65)), new StoreSizes(1, 1)))
+        assertThatThrownBy(() -> new RecordedBaskets(
+                        BasketFile.parseRows(List.of("milk", "x".repeat(65))), new StoreSizes(1, 1)))
                 .hasMessageStartingWith("line 2:");
     }
 

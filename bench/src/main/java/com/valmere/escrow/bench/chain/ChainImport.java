@@ -1,5 +1,7 @@
 package com.valmere.escrow.bench.chain;
 
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;
 import com.valmere.escrow.traffic.Product;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChainImport {
     private static final int BATCH_ROW_COUNT = 20_000;
     private static final int CONCURRENT_BATCH_COUNT = 8;
+    private static final int STORES_PER_STOCK_IMPORT = 32;
     private static final int DEMAND_STREAM = 1_000;
 
     private record ProductRow(String sku, String name, String unit, long stock) {}
@@ -24,21 +28,26 @@ public final class ChainImport {
     private record AccountRow(
             String account, long points, @Nullable Integer homeStore) {}
 
+    private record StockRow(int store, String sku, long stock) {}
+
     private record DemandRow(int store, String sku, double unitsPerDay) {}
 
     private ChainImport() {}
 
     /** Returns when connected stores hold their slices. */
     public static void importTraffic(Chain chain, Traffic traffic, Consumer<String> progress) {
+        importCatalog(chain, traffic.getProducts(), traffic.members(), progress);
+    }
+
+    /** Imports products with their unlocated stock, and accounts. Returns when connected stores hold their slices. */
+    public static void importCatalog(Chain chain, List<Product> products, Members members, Consumer<String> progress) {
         HubApi hub = new HubApi(chain, 1);
-        List<Product> products = traffic.getProducts();
-        progress.accept("Importing " + products.size() + " products and "
-                + traffic.members().accountCount() + " accounts.");
+        progress.accept("Importing " + products.size() + " products and " + members.accountCount() + " accounts.");
         importRows(hub, "products", products.size(), index -> {
             Product product = products.get(index);
             return new ProductRow(product.sku(), product.sku(), product.isWeighed() ? "gram" : "each", product.stock());
         });
-        Members members = traffic.members();
+
         importRows(hub, "accounts", members.accountCount(), index -> {
             int homeStore = members.getHomeStore(index);
             return new AccountRow(
@@ -47,6 +56,25 @@ public final class ChainImport {
                     homeStore == Members.NO_HOME_STORE ? null : homeStore);
         });
         hub.waitForPropagation();
+    }
+
+    /** Imports the opening counts of {@code stores}, and returns when they hold their slices. */
+    public static void importStock(
+            Chain chain, List<Product> products, List<Integer> stores, IntFunction<List<Line>> stockOfStore) {
+        HubApi hub = new HubApi(chain, 1);
+        hub.waitForMode(stores, "connected");
+        // A group of stores at a time, because a full chain's rows do not fit in memory.
+        for (List<Integer> group : stores.stream()
+                .gather(Gatherers.windowFixed(STORES_PER_STOCK_IMPORT))
+                .toList()) {
+            List<StockRow> rows = group.stream()
+                    .flatMap(store -> stockOfStore.apply(store).stream()
+                            .map(line -> new StockRow(
+                                    store, products.get((int) line.itemKey()).sku(), line.quantity())))
+                    .toList();
+            importRows(hub, "stock", rows.size(), rows::get);
+        }
+        hub.waitForReallocation();
     }
 
     /** Imports the demand of a day of {@code salesPerDay} at {@code store}, estimated from {@code sampleSize} baskets. */
@@ -75,7 +103,13 @@ public final class ChainImport {
             List<Object> rows = IntStream.range(firstRow, Math.min(rowCount, firstRow + BATCH_ROW_COUNT))
                     .mapToObj(rowFactory)
                     .toList();
-            return hub.send(Call.ofJson("POST", "/v1/imports/" + subject, Map.of("rows", rows)));
+            return hub.send(Call.ofJson("POST", "/v1/imports/" + subject, Map.of("rows", rows)))
+                    .thenAccept(result -> {
+                        if (!result.path("skipped_stores").isEmpty()) {
+                            throw new CommandException("the import skipped stores that are not connected: "
+                                    + result.get("skipped_stores"));
+                        }
+                    });
         });
     }
 }

@@ -2,6 +2,7 @@ package com.valmere.escrow.bench.chain;
 
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.api.ApiClient;
+import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -9,12 +10,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,6 +28,7 @@ public final class HubApi {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration PROPAGATION_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration MODE_TIMEOUT = Duration.ofMinutes(3);
     private static final int PAGE_SIZE = 5_000;
 
     private final Chain chain;
@@ -177,6 +178,28 @@ public final class HubApi {
         }
     }
 
+    /** Returns once connected stores hold the slices that follow from all stock changes merged before this call. */
+    public void waitForReallocation() {
+        for (int step = 0; step < HubClient.REALLOCATION_STEP_COUNT; step++) {
+            waitForPropagation();
+        }
+    }
+
+    /** Waits until this hub shows each of {@code stores} in {@code mode}. */
+    public void waitForMode(List<Integer> stores, String mode) {
+        if (!waitUntil(MODE_TIMEOUT, () -> isInMode(stores, mode))) {
+            throw new CommandException("not every store is " + mode + " after " + MODE_TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    public boolean isInMode(List<Integer> stores, String mode) {
+        return readList("/v1/stores", "stores").stream()
+                .filter(store -> store.required("mode").stringValue().equals(mode))
+                .map(store -> store.required("store").intValue())
+                .collect(Collectors.toSet())
+                .containsAll(stores);
+    }
+
     /** A cursor of the item list starts with the index of its shard. */
     private CompletableFuture<Void> scanShardItems(String cursorPrefix, String cursor, Consumer<JsonNode> consumer) {
         return send(Call.ofGet("/v1/items?limit=" + PAGE_SIZE + "&after=" + cursor))
@@ -197,24 +220,10 @@ public final class HubApi {
         return result;
     }
 
-    private static CompletableFuture<Reply> sendWithTimeout(ChainClient client, NodeId node, Call call) {
-        CompletableFuture<Reply> reply = client.send(node, call);
-        // The timer outlives the reply, and must not keep its body in memory.
-        AtomicReference<@Nullable CompletableFuture<Reply>> pending = new AtomicReference<>(reply);
-        reply.whenComplete((_, _) -> pending.set(null));
-        client.schedule(ATTEMPT_TIMEOUT.toNanos(), () -> {
-            CompletableFuture<Reply> unanswered = pending.get();
-            if (unanswered != null) {
-                unanswered.completeExceptionally(new TimeoutException());
-            }
-        });
-        return reply;
-    }
-
     private void sendAttempt(
             ChainClient client, Call call, int attemptNumber, long deadlineNs, CompletableFuture<JsonNode> result) {
         NodeId node = nodes.get(attemptNumber % nodes.size());
-        sendWithTimeout(client, node, call)
+        client.failAfter(ATTEMPT_TIMEOUT, client.send(node, call))
                 .handle((reply, failure) -> {
                     if (reply != null && reply.isSuccess()) {
                         return result.complete(reply.parseBody());

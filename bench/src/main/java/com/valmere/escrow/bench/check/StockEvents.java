@@ -11,7 +11,7 @@ public record StockEvents(List<Change> changes, List<Refusal> refusals) {
 
     public record Refusal(long timeNs, List<ShortLine> shortLines) {}
 
-    public record ShortLine(int product, long requested) {}
+    public record ShortLine(int product, long requested, long available) {}
 
     /**
      * @param saleCount the sales of which the chain had every short line

@@ -2,6 +2,7 @@ package com.valmere.escrow.bench.load;
 
 import com.valmere.escrow.bench.chain.ChainClient;
 import com.valmere.escrow.protocol.TillRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -10,6 +11,9 @@ import java.util.function.Consumer;
  * thread of the group's {@link ChainClient}, never inline.
  */
 public interface Endpoint {
+    /** An operation that has no outcome after this time is an error. */
+    Duration OUTCOME_TIMEOUT = Duration.ofSeconds(90);
+
     interface Factory {
         /** @param errorListener takes each wrong answer that no future reports */
         Endpoint createEndpoint(ChainClient client, int store, Consumer<String> errorListener);
@@ -17,6 +21,11 @@ public interface Endpoint {
 
     /** Completes with the final outcome, however many attempts that takes, and fails on an answer that is none. */
     CompletableFuture<Outcome> submit(TillRequest request);
+
+    /** The same, but fails after {@link #OUTCOME_TIMEOUT} on the clock of {@code client}. */
+    default CompletableFuture<Outcome> submitWithTimeout(TillRequest request, ChainClient client) {
+        return client.failAfter(OUTCOME_TIMEOUT, submit(request));
+    }
 
     /** Submits an answered request again, as a till does that has lost the answer. */
     default CompletableFuture<Outcome> resubmit(TillRequest request) {

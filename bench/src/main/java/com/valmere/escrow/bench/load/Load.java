@@ -22,7 +22,7 @@ public record Load(Traffic traffic, List<Integer> stores, Pacing pacing, Window 
 
     /** Sends the load to the chain's stores. The future completes when every operation has its outcome. */
     public CompletableFuture<LoadResult> start(Chain chain) {
-        return start(chain.getClients(), StoreEndpoint.createFactory(traffic));
+        return start(chain.getClients(), StoreEndpoint.createFactory(traffic.getProducts()));
     }
 
     public CompletableFuture<LoadResult> start(List<ChainClient> clients, Endpoint.Factory endpoints) {

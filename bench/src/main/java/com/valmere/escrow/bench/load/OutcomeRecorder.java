@@ -9,9 +9,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.traffic.OperationSource;
 import com.valmere.escrow.traffic.Product;
-import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.JsonNode;
 
 /** Checks each outcome that one till group receives, and adds it to the result of the group's thread. */
 final class OutcomeRecorder {
@@ -58,9 +56,7 @@ final class OutcomeRecorder {
 
     void recordReplay(Outcome first, Outcome replay) {
         measurements.add(Counter.REPLAYS, 1);
-        if (!replay.isReplayed() || !replay.isSameAnswerAs(first)) {
-            result.errors().add("store " + store + " answered a repeated request with " + replay + " after " + first);
-        }
+        replay.checkReplayOf(first, store, result.errors());
     }
 
     private void measureSale(Operation.Sale sale, Outcome outcome, long latencyNs) {
@@ -72,7 +68,7 @@ final class OutcomeRecorder {
         } else {
             measurements.recordLatency(Latency.SALE_WITHOUT_BORROW, latencyNs);
         }
-        if (outcome.getMode().equals(Mode.PARTITIONED.getApiName())) {
+        if (outcome.isPartitioned()) {
             measurements.recordLatency(Latency.SALE_WHILE_PARTITIONED, latencyNs);
         } else if (outcome.getMode().equals(Mode.RECOVERY.getApiName())) {
             measurements.recordLatency(Latency.SALE_IN_RECOVERY, latencyNs);
@@ -130,20 +126,8 @@ final class OutcomeRecorder {
             return ("insufficient_points".equals(outcome.getCode()) && sale.redeemPoints() > 0)
                     || ("insufficient_funds".equals(outcome.getCode()) && sale.giftCard() != null);
         }
-        List<ShortLine> shortLines = new ArrayList<>();
-        for (JsonNode shortLine : outcome.body().required("short_lines")) {
-            String sku = shortLine.required("sku").stringValue();
-            List<Line> lines = sale.lines().stream()
-                    .filter(line -> products.get((int) line.itemKey()).sku().equals(sku))
-                    .toList();
-            long requested = lines.stream().mapToLong(Line::quantity).sum();
-            if (requested != shortLine.required("requested").longValue()
-                    || requested <= shortLine.required("available").longValue()) {
-                return false;
-            }
-            shortLines.add(new ShortLine((int) lines.getFirst().itemKey(), requested));
-        }
-        if (isMeasured) {
+        List<ShortLine> shortLines = outcome.parseShortLines(sale, products);
+        if (isMeasured && !shortLines.isEmpty()) {
             result.stockEvents().addRefusal(answeredNs, shortLines);
         }
         return !shortLines.isEmpty();

@@ -8,8 +8,10 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,8 +46,8 @@ public final class StoreEndpoint implements Endpoint {
         this.errorListener = errorListener;
     }
 
-    public static Factory createFactory(Traffic traffic) {
-        OperationWriter writer = traffic.createWriter();
+    public static Factory createFactory(List<Product> products) {
+        OperationWriter writer = Traffic.createWriter(products);
         return (client, store, errorListener) -> {
             StoreEndpoint endpoint = new StoreEndpoint(client, store, writer, errorListener);
             client.schedule(0, endpoint::probeLeader);

@@ -1,7 +1,6 @@
 package com.valmere.escrow.bench.load;
 
 import com.valmere.escrow.bench.chain.ChainClient;
-import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.traffic.OperationSource;
@@ -15,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 final class TillGroup {
     private static final double REPLAY_SHARE = 0.01;
     private static final long PREFETCH_LEAD_NS = Duration.ofSeconds(1).toNanos();
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
 
     private final Load load;
     private final Arrivals arrivals;
@@ -32,15 +30,6 @@ final class TillGroup {
 
     private record PrefetchedSale(Operation sale, long dueNs) {}
 
-    private static final class Till {
-        final String name;
-        long nextSequence;
-
-        Till(String name) {
-            this.name = name;
-        }
-    }
-
     TillGroup(Load load, Arrivals arrivals, ChainClient client, Endpoint.Factory endpoints, LoadResult result) {
         this.load = load;
         this.arrivals = arrivals;
@@ -53,9 +42,9 @@ final class TillGroup {
 
     CompletableFuture<Void> start() {
         client.schedule(0, this::sendDueOperations);
-        client.schedule(load.window().endNs() + DRAIN_TIMEOUT.toNanos() - client.getTimeNs(), () -> {
+        client.schedule(load.window().endNs() + Endpoint.OUTCOME_TIMEOUT.toNanos() - client.getTimeNs(), () -> {
             if (!done.isDone()) {
-                addError(busyTillCount + " operations have no outcome " + DRAIN_TIMEOUT.toSeconds()
+                addError(busyTillCount + " operations have no outcome " + Endpoint.OUTCOME_TIMEOUT.toSeconds()
                         + " s after the end");
                 finish();
             }
@@ -110,9 +99,11 @@ final class TillGroup {
     }
 
     private void sendOperation(Operation operation, long intendedNs) {
-        Till till = idleTills.isEmpty() ? createTill() : idleTills.pop();
+        Till till = idleTills.isEmpty()
+                ? new Till(load.window().startNs(), arrivals.group, busyTillCount)
+                : idleTills.pop();
         busyTillCount++;
-        TillRequest request = new TillRequest(new Identity(till.name, till.nextSequence++), operation, null, null);
+        TillRequest request = till.createRequest(operation);
         boolean isReplayed = arrivals.drawBoolean(REPLAY_SHARE);
         long sentNs = client.getTimeNs();
         endpoint.submit(request)
@@ -130,12 +121,6 @@ final class TillGroup {
                     idleTills.push(till);
                     sendDueOperations();
                 });
-    }
-
-    /** The start time in the name keeps the identities of this load apart from those of earlier ones. */
-    private Till createTill() {
-        long startMs = TimeUnit.NANOSECONDS.toMillis(load.window().startNs());
-        return new Till(Long.toString(startMs, Character.MAX_RADIX) + "-" + arrivals.group + "-" + busyTillCount);
     }
 
     private void addError(String description) {

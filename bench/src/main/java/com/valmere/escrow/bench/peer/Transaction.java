@@ -60,7 +60,7 @@ record Transaction(
         lines.forEach(line -> debits.merge((int) line.itemKey(), sign * line.quantity(), Math::addExact));
         return new Transaction(
                 request.identity(),
-                new String(traffic.createWriter().encodeRequest(request), StandardCharsets.UTF_8),
+                new String(Traffic.createWriter(traffic.getProducts()).encodeRequest(request), StandardCharsets.UTF_8),
                 debits.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 debits.values().stream().mapToLong(Long::longValue).toArray(),
                 accountKey,

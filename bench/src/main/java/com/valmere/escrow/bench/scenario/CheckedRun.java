@@ -2,7 +2,6 @@ package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.ChainImport;
-import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.check.HubCheck;
 import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
@@ -10,12 +9,10 @@ import com.valmere.escrow.bench.load.Load;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Pacing;
 import com.valmere.escrow.bench.load.Window;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -23,7 +20,6 @@ import java.util.stream.IntStream;
 /** The frame of a scenario: notes the ledger's totals, runs loads, and then checks the hubs against all of them. */
 public final class CheckedRun {
     private static final Duration START_DELAY = Duration.ofMillis(200);
-    private static final Duration MODE_TIMEOUT = Duration.ofMinutes(3);
 
     private final Chain chain;
     private final Traffic traffic;
@@ -64,22 +60,6 @@ public final class CheckedRun {
         return loads.getLast();
     }
 
-    /** Waits until the hubs show each of {@code stores} in {@code mode}. */
-    public void waitForMode(List<Integer> stores, String mode) {
-        if (!new HubApi(chain, 1).waitUntil(MODE_TIMEOUT, () -> isInMode(stores, mode))) {
-            throw new CommandException("not every store is " + mode + " after " + MODE_TIMEOUT.toSeconds() + " s");
-        }
-    }
-
-    boolean isInMode(List<Integer> stores, String mode) {
-        Set<Integer> selection = Set.copyOf(stores);
-        return new HubApi(chain, 1)
-                .readList("/v1/stores", "stores").stream()
-                        .filter(store ->
-                                selection.contains(store.required("store").intValue()))
-                        .allMatch(store -> store.required("mode").stringValue().equals(mode));
-    }
-
     /** Returns the sum of all loads, once they have ended. */
     public LoadResult awaitLoads() {
         return LoadResult.merge(loads.stream().map(chain::await).toList());
@@ -100,7 +80,7 @@ public final class CheckedRun {
         return mergeTime;
     }
 
-    static void runAudit(Chain chain, Figures figures) {
+    public static void runAudit(Chain chain, Figures figures) {
         chain.runAudit(true).findings().forEach(finding -> figures.getErrors().add("audit: " + finding));
     }
 

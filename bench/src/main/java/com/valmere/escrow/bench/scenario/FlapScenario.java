@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements;
 import com.valmere.escrow.bench.load.Window;
@@ -40,7 +41,7 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         long cutCount = flapLinks(chain, groups.affected(), window.endNs());
         LoadResult flapping = chain.await(flappingLoad);
         Measurements control = chain.await(controlLoad).measurements();
-        run.waitForMode(groups.affected(), "connected");
+        new HubApi(chain, 1).waitForMode(groups.affected(), "connected");
 
         figures.putCount("cuts", cutCount);
         FlapState.read(chain, traffic.getProducts(), groups)

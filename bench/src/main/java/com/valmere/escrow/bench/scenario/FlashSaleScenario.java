@@ -3,6 +3,7 @@ package com.valmere.escrow.bench.scenario;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.chain.HubWork;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -132,7 +132,7 @@ public record FlashSaleScenario(
                 : StoreGroups.partitionStores(CheckedRun.listStores(chain), schedule.cutStores());
         List<Integer> cutStores = round.hasCut() ? groups.affected() : List.of();
         List<Integer> busyStores = round.isDeserted() ? groups.unaffected() : CheckedRun.listStores(chain);
-        long initialHubWork = readHubWork(hub);
+        HubWork initialHubWork = HubWork.readCounters(hub);
 
         if (round.isEvenSplit()) {
             setCut(chain, cutStores, true);
@@ -154,13 +154,13 @@ public record FlashSaleScenario(
         long cutOffUnits = cutStores.stream()
                 .mapToLong(chain.await(hub.readSlices(sku))::get)
                 .sum();
-        if (schedule != null && !run.isInMode(cutStores, "partitioned")) {
+        if (schedule != null && !hub.isInMode(cutStores, "partitioned")) {
             figures.getErrors()
                     .add("round " + round + ": not all of " + cutStores.size() + " stores were cut off at its end");
         }
         if (round.hasCut()) {
             setCut(chain, cutStores, false);
-            run.waitForMode(cutStores, "connected");
+            hub.waitForMode(cutStores, "connected");
         }
         run.checkOperations(figures);
 
@@ -180,7 +180,9 @@ public record FlashSaleScenario(
                 run.countFalseRefusals(result).maxRemainingStock(),
                 unitCount);
         figures.putDecimal(round + "_p99_ms", result.measurements().getPercentileMs(Latency.SALE, 99));
-        figures.putCount(round + "_hub_work", readHubWork(hub) - initialHubWork);
+        figures.putCount(
+                round + "_hub_work",
+                HubWork.readCounters(hub).minus(initialHubWork).getTotal());
     }
 
     private Window createWindow(Chain chain, Consumer<String> progress) {
@@ -222,12 +224,5 @@ public record FlashSaleScenario(
         }
         double ratePerWeight = share * 1e9 * round.attemptsPerUnit * unitCount / duration.toNanos() / totalWeight;
         return new Pacing.OpenLoop(store -> weights[store] * ratePerWeight);
-    }
-
-    private static long readHubWork(HubApi hub) {
-        JsonNode summary = hub.execute(Call.ofGet("/v1/summary"));
-        return Stream.of("merged_entry_count", "borrow_count", "grant_count", "recall_count")
-                .mapToLong(counter -> summary.required(counter).longValue())
-                .sum();
     }
 }

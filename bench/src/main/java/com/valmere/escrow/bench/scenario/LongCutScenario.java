@@ -53,7 +53,7 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
         List<Integer> cutStores = StoreGroups.ofChain(chain.getStoreCount()).affected();
         progress.accept("Selling at " + cutStores.size() + " stores that are cut off.");
         chain.setCut(cutStores, true);
-        run.waitForMode(cutStores, "partitioned");
+        hub.waitForMode(cutStores, "partitioned");
         Pacing pacing = new Pacing.ClosedLoop(TILL_COUNT, store -> countSales(traffic, store, cutDuration));
         LoadResult result = chain.await(run.startLoad(
                 cutStores, pacing, CheckedRun.createWindow(chain, Duration.ZERO, MAX_SELLING_TIME), false));

@@ -1,6 +1,8 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.traffic.BasketFile;
+import com.valmere.escrow.traffic.BasketHistory;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;
 import com.valmere.escrow.traffic.OperationMix;
@@ -9,7 +11,6 @@ import com.valmere.escrow.traffic.StoreSizes;
 import com.valmere.escrow.traffic.SyntheticBaskets;
 import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +28,16 @@ public record TrafficSettings(
         @Nullable String basketsFile) {
     public Traffic createTraffic(OperationMix mix) throws IOException {
         StoreSizes stores = new StoreSizes(storeCount, salesPerSecond);
-        return new Traffic(seed, stores, createBaskets(stores), new Members(accountCount, storeCount), mix);
+        BasketModel baskets = basketsFile == null
+                ? new SyntheticBaskets(stores, itemCount)
+                : new RecordedBaskets(readBaskets(basketsFile), stores);
+        return new Traffic(seed, stores, baskets, new Members(accountCount, storeCount), mix);
     }
 
-    private BasketModel createBaskets(StoreSizes stores) throws IOException {
-        if (basketsFile == null) {
-            return new SyntheticBaskets(stores, itemCount);
-        }
+    /** Reads a {@link BasketFile}, and names it in any error. */
+    public static BasketHistory readBaskets(String basketsFile) throws IOException {
         try {
-            return new RecordedBaskets(Files.readAllLines(Path.of(basketsFile)), stores);
+            return BasketFile.readHistory(Path.of(basketsFile));
         } catch (IllegalArgumentException e) {
             throw new CommandException(basketsFile + ": " + e.getMessage(), e);
         }

@@ -19,10 +19,10 @@ class StockEventsTest {
         StockEvents events = new StockEvents();
         events.addChange(40, SCARCE, 1);
         events.addChange(20, SCARCE, -2);
-        events.addRefusal(50, List.of(new ShortLine(SCARCE, 2)));
-        events.addRefusal(30, List.of(new ShortLine(SCARCE, 1), new ShortLine(ORDINARY, 1)));
-        events.addRefusal(10, List.of(new ShortLine(SCARCE, 1)));
-        events.addRefusal(60, List.of(new ShortLine(ORDINARY, 5)));
+        events.addRefusal(50, List.of(new ShortLine(SCARCE, 2, 0)));
+        events.addRefusal(30, List.of(new ShortLine(SCARCE, 1, 0), new ShortLine(ORDINARY, 1, 0)));
+        events.addRefusal(10, List.of(new ShortLine(SCARCE, 1, 0)));
+        events.addRefusal(60, List.of(new ShortLine(ORDINARY, 5, 0)));
 
         FalseRefusals refusals =
                 events.countFalseRefusals(new ItemTotals(new long[] {1_000, 2}, new long[2]), PRODUCTS);

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             StoreBenchCommand.class,
             PeakCommand.class,
+            BasketsCommand.class,
             FailoverCommand.class,
             StormCommand.class,
             FlashSaleCommand.class,

@@ -2,6 +2,7 @@ package com.valmere.escrow.cli.bench;
 
 import com.valmere.escrow.cli.Converters;
 import com.valmere.escrow.traffic.SyntheticBaskets;
+import com.valmere.escrow.traffic.TradingDays;
 import java.math.BigDecimal;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
@@ -41,6 +42,13 @@ final class OptionTypes {
         @Override
         public Integer convert(String text) {
             return Converters.parseInteger(text, SyntheticBaskets.MIN_ITEM_COUNT, MAX_COUNT);
+        }
+    }
+
+    static final class Day implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            return Converters.parseInteger(text, 1, TradingDays.DAY_COUNT);
         }
     }
 

@@ -15,7 +15,7 @@ final class SizedChainSelection {
             paramLabel = "N",
             defaultValue = "6",
             converter = Converters.StoreNumber.class,
-            description = "The stores of the temporary chain; a sixth of them are cut. Default: ${DEFAULT-VALUE}.")
+            description = "The stores of the temporary chain. Default: ${DEFAULT-VALUE}.")
     private int storeCount;
 
     @Option(

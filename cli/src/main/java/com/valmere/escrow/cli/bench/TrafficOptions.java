@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 
 /** The options that shape generated traffic. */
 final class TrafficOptions {
+    static final String BASKETS_DESCRIPTION =
+            "Replay these baskets, one a row: comma-separated item names, or the columns store,account,lines with sku:quantity pairs. A .gz file is decompressed.";
 
     @Option(
             names = "--items",
@@ -25,10 +27,7 @@ final class TrafficOptions {
             description = "The loyalty accounts. Default: " + Members.ACCOUNTS_PER_STORE + " for each store.")
     private @Nullable Integer accountCount;
 
-    @Option(
-            names = "--baskets",
-            paramLabel = "FILE",
-            description = "Replay these baskets: one a line, as comma-separated item names. They replace the catalog.")
+    @Option(names = "--baskets", paramLabel = "FILE", description = BASKETS_DESCRIPTION + " They replace the catalog.")
     private @Nullable String basketsFile;
 
     @Mixin

@@ -19,7 +19,7 @@ public record HubClient(ApiClient api) {
     private static final Duration SESSION_EXPIRY_TIMEOUT = Duration.ofSeconds(20);
 
     /** An allocation pass, its recalls, the pass after their releases, and its grants. */
-    private static final int REALLOCATION_STEP_COUNT = 4;
+    public static final int REALLOCATION_STEP_COUNT = 4;
 
     public record RebuiltStore(int store, long archivedPosition, long mergedPosition, long restartPosition) {}
 
