@@ -17,7 +17,9 @@ import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
@@ -93,7 +95,8 @@ record ReportMerger(
         session.stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
         for (Report report : reports) {
-            KeySumsReader.forEach(report.getSums(), sum -> applySum(session, sum, true, new LongAVLTreeSet()));
+            KeySumsReader.forEach(
+                    report.getSums(), sum -> applySum(session, sum, true, new LongAVLTreeSet(), Runnable::run));
             report.getSupplierChargesList().stream()
                     .filter(charge -> !records.actions.hasCharge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
@@ -162,14 +165,7 @@ record ReportMerger(
         LongList cancelledKeys =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 
-        LongSortedSet claimedKeys = new LongAVLTreeSet();
-        for (Report report : reports) {
-            KeySumsReader.forEach(
-                    report.getSums(),
-                    keys -> table.prefetch(keys, session),
-                    sum -> refillIfUsed(applySum(session, sum, isNewEpoch, claimedKeys), session, sum, isNewEpoch));
-            workCounts.mergedEntryCount += report.getSums().getKeyCount();
-        }
+        LongSortedSet claimedKeys = applySums(session, reports, isNewEpoch);
         if (isNewEpoch) {
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
@@ -191,8 +187,27 @@ record ReportMerger(
         sessions.markForReview(session);
     }
 
+    /** Applies the sums of {@code reports}, makes the grants that follow from them, and returns the overdrawn keys. */
+    private LongSortedSet applySums(Session session, List<Report> reports, boolean isNewEpoch) {
+        // A later report may spend standby units that an earlier one credits, so a grant between them would be
+        // unbacked.
+        List<Runnable> deferredGrants = new ArrayList<>();
+        Executor grantExecutor = reports.size() > 1 && session.hasStockRecords() ? deferredGrants::add : Runnable::run;
+        LongSortedSet overdrawnKeys = new LongAVLTreeSet();
+        for (Report report : reports) {
+            KeySumsReader.forEach(report.getSums(), keys -> table.prefetch(keys, session), sum -> {
+                Escrow escrow = applySum(session, sum, isNewEpoch, overdrawnKeys, grantExecutor);
+                refillIfUsed(escrow, session, sum, isNewEpoch, grantExecutor);
+            });
+            workCounts.mergedEntryCount += report.getSums().getKeyCount();
+        }
+        deferredGrants.forEach(Runnable::run);
+        return overdrawnKeys;
+    }
+
     /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
-    private Escrow applySum(Session session, KeySum sum, boolean isBacklog, LongSortedSet overdrawnKeys) {
+    private Escrow applySum(
+            Session session, KeySum sum, boolean isBacklog, LongSortedSet overdrawnKeys, Executor grantExecutor) {
         Escrow escrow = accounts.getOrPark(sum.key);
         long heldChange = sum.retained - sum.spent - sum.released;
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
@@ -203,7 +218,7 @@ record ReportMerger(
         }
         accounts.addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
         if (escrow instanceof Item item) {
-            applyItemSum(item, session, sum, isBacklog);
+            applyItemSum(item, session, sum, isBacklog, grantExecutor);
         }
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
@@ -212,7 +227,7 @@ record ReportMerger(
         return escrow;
     }
 
-    private void applyItemSum(Item item, Session session, KeySum sum, boolean isBacklog) {
+    private void applyItemSum(Item item, Session session, KeySum sum, boolean isBacklog, Executor grantExecutor) {
         long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
         item.addSold(sold);
         if (sold > 0) {
@@ -225,18 +240,18 @@ record ReportMerger(
         if (sum.isCarried) {
             long received = sum.retained + counts.applyStockSums(item, session, sum);
             if (received > 0) {
-                refills.grantOwnGoods(item, session, received);
+                grantExecutor.execute(() -> refills.grantOwnGoods(item, session, received));
             }
         }
     }
 
-    /** Runs right after the key's sums, while its row is in the CPU cache. */
-    private void refillIfUsed(Escrow escrow, Session session, KeySum sum, boolean isNewEpoch) {
+    /** After a single report, the refill directly follows the key's sums, while its row is in the CPU cache. */
+    private void refillIfUsed(Escrow escrow, Session session, KeySum sum, boolean isNewEpoch, Executor grantExecutor) {
         // A refill after a mere release would undo the recall.
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
         // A long cut touches far more accounts than items, and they can wait for their next purchase.
         if (isUsed && (!isNewEpoch || Keys.isItem(sum.key))) {
-            refills.refillSlice(escrow, session);
+            grantExecutor.execute(() -> refills.refillSlice(escrow, session));
         }
         // The review of a watched item gives the released units to those that wait for them.
         if (escrow instanceof Item item

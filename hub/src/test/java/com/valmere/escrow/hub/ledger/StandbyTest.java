@@ -46,6 +46,23 @@ class StandbyTest {
     }
 
     @Test
+    void aCreditThatALaterPartOfTheBacklogSpendsIsNotMadeExclusive() {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+        first.credit(key, 5, true);
+        assertThat(first.spend(key, 5)).isTrue();
+        first.beginRecovery();
+
+        chain.mergeReport(first.createReport(1));
+        first.applyReply(chain.createReply(first));
+        chain.mergeReport(first.createReport(1));
+
+        assertThat(chain.getItem(key).getSold()).isEqualTo(5);
+        assertThat(chain.getItem(key).getExclusive()).isZero();
+    }
+
+    @Test
     void marginsGiveWayToAReclaimAndASoldOutItemLeavesNoStandby() {
         long key = chain.addDeliveredItem(2, 2, 26);
         chain.cutStore(first);
