@@ -96,6 +96,10 @@ record SessionCommands(
     /** Sends what a store must apply before it counts as connected. */
     void sendFenceDirectives(Session session, int storeCatalogSize) {
         if (session.isRetiring()) {
+            if (session.hasStockRecords()) {
+                // The store needs the new items to book its pending deliveries.
+                session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
+            }
             sendRetirement(session);
         } else {
             catalog.catchUp(session, storeCatalogSize);

@@ -81,7 +81,7 @@ final class StockRecords {
     }
 
     private static void sendCorrection(Item item, Session session, long stockChange, long foundChange) {
-        if (session.hasStockRecords() && !session.isRetiring()) {
+        if (session.hasStockRecords()) {
             session.getDirectives()
                     .addRecordCorrection(item.getKey(), session.getMergedPosition(), stockChange, foundChange);
         }

@@ -169,7 +169,7 @@ final class Directives {
                 state.getSlices().addExclusive(key, page.getSlices(i));
             }
         }
-        if (!state.isRetired()) {
+        if (!state.getSession(shard).isRetired()) {
             for (EncodedRequest delivery : state.getPendingDeliveries().takeKnownLines(state.getCatalog())) {
                 state.appendRecord(LogRecord.newBuilder().setOutcome(state.createOutcome(delivery)));
             }
