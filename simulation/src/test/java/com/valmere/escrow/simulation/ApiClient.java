@@ -59,6 +59,13 @@ final class ApiClient {
         sendAttempt(nextRequestId++, listener);
     }
 
+    void sendExpectingSuccess(Request request, Consumer<JsonNode> bodyListener) {
+        send(request, answer -> {
+            Promise.P1.check(answer.status() / 100 == 2, "%s got %s", request, answer);
+            bodyListener.accept(answer.body());
+        });
+    }
+
     /** Runs the world until the request succeeds, and returns the body. */
     JsonNode await(Request request) {
         Answer answer = awaitAnswer(request);

@@ -3,41 +3,40 @@ package com.valmere.escrow.simulation;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 import static com.valmere.escrow.simulation.model.Promise.P3;
 import static com.valmere.escrow.simulation.model.Promise.P5;
-import static com.valmere.escrow.simulation.model.Promise.S3;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulation.model.ExcessReturnModel;
 import com.valmere.escrow.simulation.model.History;
 import com.valmere.escrow.simulation.model.Key;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
-import com.valmere.escrow.simulator.Simulator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Compares a recovered chain with the clients' record, through the public API alone.
- *
- * @param hubCredits what the operator imported and adjusted
- */
-record ConvergenceCheck(
-        Simulator simulator,
-        RunPlan plan,
-        List<NodeId> hubNodes,
-        ApiClient client,
-        History history,
-        Map<Key, Long> hubCredits) {
-    private static final long TIMEOUT_MS = 90_000;
-    private static final long POLL_INTERVAL_MS = 1_000;
+/** Compares a recovered chain with the clients' record, through the public API. */
+final class ConvergenceCheck {
+    private final SimulatedChain chain;
+    private final ChainModel model;
+    private final History history;
+    private final ChainInspector inspector;
+
+    ConvergenceCheck(SimulatedChain chain, ChainModel model) {
+        this.chain = chain;
+        this.model = model;
+        this.history = model.getHistory();
+        this.inspector = new ChainInspector(chain);
+    }
 
     /** Returns the balance that each item, account and gift card must have. */
     Map<Key, Long> computeBalances() {
-        Map<Key, Long> balances = new LinkedHashMap<>(hubCredits);
+        Map<Key, Long> balances = new LinkedHashMap<>(chain.operator.getHubCredits());
         for (TillOperation operation : history.findOperations(TillOperation::isAccepted)) {
             if (operation.type == OperationKind.ACCOUNT_SIGNUP) {
                 balances.putIfAbsent(Key.ofAccount((String) operation.body.get("account")), 0L);
@@ -45,32 +44,35 @@ record ConvergenceCheck(
                 balances.put(Key.ofGiftCard(operation.getText("code")), 0L);
             }
         }
-        balances.replaceAll((key, credits) -> credits + history.getMaxNetChange(key));
+        balances.replaceAll((key, credits) -> credits
+                + history.getMaxNetChange(key)
+                + (key.kind() == Key.Kind.ITEM ? model.sumRecordCredits(key) : 0));
         return balances;
     }
 
     /** Throws {@link AssertionError} for the first difference. */
     void checkChain(long drainTimeMs) {
         Map<Key, Long> balances = computeBalances();
-        for (int store = 1; store <= plan.storeCount(); store++) {
-            checkStore(store);
-        }
+        balances.keySet().stream()
+                .filter(key -> key.kind() == Key.Kind.ITEM)
+                .map(Key::name)
+                .forEach(inspector::checkStoreRecords);
         for (int hub = 1; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             checkHub(List.of(NodeId.ofHub(hub, 1)), balances);
         }
         // A throttled link stays blocked until its queue has drained, and an audit needs every link between the hubs.
-        simulator.runUntil(() -> simulator.getTimeMs() >= drainTimeMs);
-        checkAudit();
+        chain.simulator.runUntil(() -> chain.simulator.getTimeMs() >= drainTimeMs);
+        inspector.checkAudit();
         for (NodeId node : NodeId.ofHub(1, 1).getGroupMembers()) {
-            JsonNode page = client.await(Request.ofGet(List.of(node), "/v1/discrepancies?limit=10000"));
+            JsonNode page = chain.client.await(Request.ofGet(List.of(node), "/v1/discrepancies?limit=10000"));
             new ExcessReturnModel(history)
                     .checkDiscrepancies(
                             page.required("discrepancies").valueStream().toList());
         }
         balances.forEach((key, balance) -> {
             if (key.kind() == Key.Kind.GIFT_CARD) {
-                JsonNode card = client.await(Request.ofWrite(
-                        ApiClient.getStoreNodes(plan.storeCount()),
+                JsonNode card = chain.client.await(Request.ofWrite(
+                        ApiClient.getStoreNodes(chain.plan.storeCount()),
                         "POST",
                         "/v1/gift-cards/lookup",
                         Map.of("code", key.name())));
@@ -79,111 +81,48 @@ record ConvergenceCheck(
         });
     }
 
-    /** Returns the stores that are not yet connected, merged and archived, as they and each hub report it. */
+    /** Returns what must still happen at the stores once they are merged. */
     List<String> listUnfinishedWork() {
-        List<String> work = new ArrayList<>();
-        for (int store = 1; store <= plan.storeCount(); store++) {
-            long position = history.getAccepted(store).isEmpty()
-                    ? 0
-                    : history.getAccepted(store).lastKey();
-            List<JsonNode> views = new ArrayList<>();
-            for (NodeId node : ApiClient.getStoreNodes(store)) {
-                views.add(client.await(Request.ofGet(List.of(node), "/v1/status")));
-            }
-            for (NodeId node : NodeId.ofHub(1, 1).getGroupMembers()) {
-                views.add(client.await(Request.ofGet(List.of(node), "/v1/stores/" + store + "?consistency=stale")));
-            }
-            views.stream()
-                    .filter(view -> !view.required("mode").asString().equals("connected")
-                            || view.path("merged_position").asLong(position) < position
-                            || view.path("archived_position").asLong(position) < position)
-                    .forEach(view -> work.add(view + " at position " + position));
-        }
-        for (String sku : plan.skus()) {
-            client.awaitAnswer(Request.ofGet(hubNodes, "/v1/items/" + sku + "/slices"))
-                    .body()
-                    .path("slices")
-                    .valueStream()
-                    .filter(slice -> !slice.required("has_applied_directives").asBoolean())
-                    .forEach(slice -> work.add(sku + " " + slice));
-        }
-        return work;
-    }
-
-    /** Lists the external actions once none is pending, or when the outbox's longest backoff must have passed. */
-    List<JsonNode> awaitFinishedActions() {
-        long deadlineMs = simulator.getTimeMs() + TIMEOUT_MS;
-        while (true) {
-            simulator.runFor(POLL_INTERVAL_MS);
-            List<JsonNode> actions = listRecords("/v1/external-actions", "external_actions");
-            if (simulator.getTimeMs() > deadlineMs
-                    || actions.stream()
-                            .noneMatch(action ->
-                                    action.required("state").asString().equals("pending"))) {
-                return actions;
-            }
-        }
-    }
-
-    private List<JsonNode> listRecords(String target, String member) {
-        return client.await(Request.ofGet(hubNodes, target + "?limit=10000"))
-                .required(member)
-                .valueStream()
+        return Stream.concat(listStaleAllowances().stream(), listUnbookedDeliveries().stream())
                 .toList();
     }
 
-    /**
-     * Audits that faults interrupted occupy the hubs until they time out, so an audit is repeated while a hub is busy.
-     * Any other error, and a difference in any attempt, fails the check.
-     */
-    private void checkAudit() {
-        long deadlineMs = simulator.getTimeMs() + TIMEOUT_MS;
-        List<JsonNode> hubs;
-        do {
-            simulator.runFor(POLL_INTERVAL_MS);
-            hubs = client.runAudit(hubNodes.getFirst(), "").valueStream().toList();
-            P1.check(simulator.getTimeMs() < deadlineMs, "no audit finishes: %s", hubs);
-            hubs.forEach(hub -> P1.check(isBusy(hub) || isClean(hub), "the audit is not clean: %s", hub));
-        } while (hubs.stream().anyMatch(ConvergenceCheck::isBusy));
+    /** Also teaches the model the bookings, which no till has sent. A new one counts as unfinished, because a shard may lack it. */
+    private List<String> listUnbookedDeliveries() {
+        List<String> deliveries = history.findOperations(TillOperation::isPendingDelivery).stream()
+                .filter(delivery -> chain.operator
+                        .listSkusOf(delivery.store)
+                        .contains(delivery.getChanges().getFirst().key().name()))
+                .map(delivery -> delivery + " is not booked")
+                .toList();
+        for (int store = 1; store <= chain.plan.storeCount(); store++) {
+            history.recordBookings(store, inspector.listOperations(chain.hubNodes, store));
+        }
+        return deliveries;
     }
 
-    private static boolean isBusy(JsonNode hubAudit) {
-        return hubAudit.path("error").asString("").contains("busy with other audits");
-    }
-
-    private static boolean isClean(JsonNode hubAudit) {
-        return !hubAudit.hasNonNull("error")
-                && hubAudit.required("difference_count").asLong() == 0
-                && hubAudit.required("pending_gift_card_count").asLong() == 0;
-    }
-
-    private void checkStore(int store) {
-        for (Key key : hubCredits.keySet()) {
-            if (key.kind() == Key.Kind.ITEM) {
-                JsonNode record = listRecords("/v1/items/" + key.name() + "/slices", "slices")
-                        .get(store - 1);
-                // A retired store does not learn of new items, and has no slice of them.
-                JsonNode item = client.awaitAnswer(
-                                Request.ofGet(ApiClient.getStoreNodes(store), "/v1/items/" + key.name()))
+    private List<String> listStaleAllowances() {
+        List<String> staleAnswers = new ArrayList<>();
+        for (int store = chain.plan.getFirstLastingStore(); store <= chain.plan.storeCount(); store++) {
+            for (String account : chain.plan.accounts()) {
+                JsonNode answer = chain.client
+                        .awaitAnswer(Request.ofGet(ApiClient.getStoreNodes(store), "/v1/accounts/" + account))
                         .body();
-                S3.check(
-                        item.path("slice").asLong(0) == record.required("held").asLong(),
-                        "store %d has %s, and the hub has %s",
-                        store,
-                        item,
-                        record);
+                if (!model.isSettledAccountSlice(account, answer.path("slice").asLong(0))) {
+                    staleAnswers.add("store " + store + " has " + answer);
+                }
             }
         }
+        return staleAnswers;
     }
 
     private void checkHub(List<NodeId> hub, Map<Key, Long> balances) {
-        for (int store = 1; store <= plan.storeCount(); store++) {
-            JsonNode page = client.await(Request.ofGet(hub, "/v1/stores/" + store + "/operations?limit=10000"));
-            history.checkArchive(
-                    store, page.required("operations").valueStream().toList(), Long.MAX_VALUE);
+        for (int store = 1; store <= chain.plan.storeCount(); store++) {
+            history.checkArchive(store, inspector.listOperations(hub, store), Long.MAX_VALUE);
         }
-        for (String account : plan.accounts()) {
-            Answer answer = client.awaitAnswer(Request.ofGet(hub, "/v1/accounts/" + account + "?consistency=stale"));
+        for (String account : chain.plan.accounts()) {
+            Answer answer =
+                    chain.client.awaitAnswer(Request.ofGet(hub, "/v1/accounts/" + account + "?consistency=stale"));
             Long expected = balances.get(Key.ofAccount(account));
             P3.check(
                     (answer.status() == 200) == (expected != null),
@@ -197,7 +136,8 @@ record ConvergenceCheck(
         }
         balances.forEach((key, balance) -> {
             if (key.kind() == Key.Kind.ITEM) {
-                JsonNode item = client.await(Request.ofGet(hub, "/v1/items/" + key.name() + "?consistency=stale"));
+                JsonNode item =
+                        chain.client.await(Request.ofGet(hub, "/v1/items/" + key.name() + "?consistency=stale"));
                 checkBalance(item, "on_hand", balance);
                 long sold = history.sumChanges(
                                 key, operation -> operation.type == OperationKind.SALE && operation.isAccepted(), -1)
@@ -207,7 +147,7 @@ record ConvergenceCheck(
                 P5.check(item.required("compensated").asLong() >= -balance, "an overrun has no compensation: %s", item);
             }
         });
-        long hubCardCount = listRecords("/v1/balances", "balances").stream()
+        long hubCardCount = inspector.listRecords("/v1/balances", "balances").stream()
                 .filter(record -> record.required("kind").asString().equals("gift_card"))
                 .count();
         long cardCount = balances.keySet().stream()

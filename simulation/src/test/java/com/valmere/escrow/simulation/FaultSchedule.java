@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Starts overlapping faults. Each schedule uses a random subset of the kinds, which makes runs differ more. */
 final class FaultSchedule {
@@ -40,15 +41,16 @@ final class FaultSchedule {
     private final List<FaultKind> kinds = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
 
-    FaultSchedule(Simulator simulator, NodeFaults nodeFaults, Consumer<String> trace) {
-        this.simulator = simulator;
-        this.nodeFaults = nodeFaults;
-        this.trace = trace;
+    /** @param damagesDisks whether a fault may destroy what a node has synced */
+    FaultSchedule(SimulatedChain chain, boolean damagesDisks) {
+        this.simulator = chain.simulator;
+        this.nodeFaults = chain.nodeFaults;
+        this.trace = chain::trace;
         this.random = simulator.createRandom();
         NetworkFaults networkFaults = new NetworkFaults(simulator);
         FaultKind longCut = new FaultKind("cut site", Scope.NONE, 35_000, networkFaults::cutSite);
         kinds.add(longCut);
-        for (FaultKind kind : List.of(
+        addRandomSubset(
                 longCut,
                 new FaultKind("cut site one way", Scope.NONE, 15_000, networkFaults::cutSiteOneWay),
                 new FaultKind("cut region", Scope.NONE, 25_000, networkFaults::cutRegion),
@@ -68,18 +70,17 @@ final class FaultSchedule {
                 new FaultKind("pause", Scope.NODE, 10_000, nodeFaults::pauseNode),
                 new FaultKind("shift wall clock", Scope.NONE, 20_000, nodeFaults::shiftWallClock),
                 new FaultKind("slow disk", Scope.NODE, 15_000, nodeFaults::slowDisk),
-                new FaultKind("fill disk", Scope.NODE, 8_000, nodeFaults::fillDisk),
-                new FaultKind("wipe disk", Scope.NODE, 3_000, nodeFaults::wipeDisk),
-                new FaultKind("back up or restore disk", Scope.NODE, 3_000, nodeFaults::backUpOrRestoreDisk),
-                new FaultKind(
-                        "restore old disk while peer is down",
-                        Scope.GROUP,
-                        12_000,
-                        nodeFaults::restoreOldDiskWhilePeerIsDown),
-                new FaultKind("flip bits", Scope.NODE, 3_000, nodeFaults::flipBits))) {
-            if (random.nextBoolean()) {
-                kinds.add(kind);
-            }
+                new FaultKind("fill disk", Scope.NODE, 8_000, nodeFaults::fillDisk));
+        if (damagesDisks) {
+            addRandomSubset(
+                    new FaultKind("wipe disk", Scope.NODE, 3_000, nodeFaults::wipeDisk),
+                    new FaultKind("back up or restore disk", Scope.NODE, 3_000, nodeFaults::backUpOrRestoreDisk),
+                    new FaultKind(
+                            "restore old disk while peer is down",
+                            Scope.GROUP,
+                            12_000,
+                            nodeFaults::restoreOldDiskWhilePeerIsDown),
+                    new FaultKind("flip bits", Scope.NODE, 3_000, nodeFaults::flipBits));
         }
     }
 
@@ -105,6 +106,10 @@ final class FaultSchedule {
                     case GROUP -> fault.node.getGroupMembers().contains(node);
                     case CHAIN -> true;
                 });
+    }
+
+    private void addRandomSubset(FaultKind... candidates) {
+        Stream.of(candidates).filter(_ -> random.nextBoolean()).forEach(kinds::add);
     }
 
     private void endFault(Fault fault) {

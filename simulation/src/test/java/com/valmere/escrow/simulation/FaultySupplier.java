@@ -4,31 +4,32 @@ import static com.valmere.escrow.simulation.model.Promise.P4;
 
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.http.Json;
-import com.valmere.escrow.simulation.model.ChainModel;
+import com.valmere.escrow.simulation.model.RunObserver;
 import com.valmere.escrow.simulation.model.TillOperation;
+import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A supplier that refuses connections, fails before or after it runs a charge, and loses replies. Checks P4. */
 final class FaultySupplier implements HttpSender {
     private final Simulator simulator;
-    private final ChainModel model;
+    private final RunObserver observer;
     private final boolean deduplicates;
     private final RandomGenerator random;
     private final Map<TillOperation, String> keyByCharge = new HashMap<>();
     private final Map<String, TillOperation> executedByKey = new HashMap<>();
     private boolean isFaulty;
 
-    FaultySupplier(Simulator simulator, ChainModel model, boolean deduplicates) {
+    FaultySupplier(Simulator simulator, RunObserver observer, boolean deduplicates) {
         this.simulator = simulator;
-        this.model = model;
+        this.observer = observer;
         this.deduplicates = deduplicates;
         this.random = simulator.createRandom();
     }
@@ -50,9 +51,8 @@ final class FaultySupplier implements HttpSender {
 
     /** Checks the hub's final list of external actions against the accepted charges and against what ran. */
     void checkActions(List<JsonNode> actions) {
-        List<TillOperation> charges = model.getHistory()
-                .findOperations(operation ->
-                        operation.type == TillOperation.OperationKind.SUPPLIER_CHARGE && operation.isAccepted());
+        List<TillOperation> charges =
+                streamCharges().filter(TillOperation::isAccepted).toList();
         P4.check(
                 actions.size() == charges.size()
                         && actions.stream().map(this::findCharge).toList().containsAll(charges),
@@ -76,11 +76,7 @@ final class FaultySupplier implements HttpSender {
                 keyByCharge.computeIfAbsent(charge, _ -> idempotencyKey).equals(idempotencyKey),
                 "%s has two keys",
                 charge);
-        int homeShard = Keys.getHomeShard(charge.store, simulator.getShardCount());
-        P4.check(
-                !charge.hasOutcome() || charge.getPosition() <= model.getMergedPosition(homeShard, charge.store),
-                "%s ran before it was merged",
-                charge);
+        observer.recordChargeAttempt(charge);
         int fault = isFaulty ? random.nextInt(8) : -1;
         if (fault == 0) {
             return new NotSent("connection refused");
@@ -98,17 +94,21 @@ final class FaultySupplier implements HttpSender {
     }
 
     private TillOperation findCharge(JsonNode fields) {
-        List<TillOperation> charges = model.getHistory()
-                .findOperations(operation -> operation.type == TillOperation.OperationKind.SUPPLIER_CHARGE
-                        && !operation.isRefused()
+        List<TillOperation> charges = streamCharges()
+                .filter(operation -> !operation.isRefused()
                         && operation.store == fields.required("store").asInt()
                         && operation.till.equals(fields.required("till").asString())
                         && operation.sequence == fields.required("sequence").asLong()
                         && operation
                                 .body
                                 .get("amount")
-                                .equals(fields.required("amount").asLong()));
+                                .equals(fields.required("amount").asLong()))
+                .toList();
         P4.check(charges.size() == 1, "no till sent the charge %s", fields);
         return charges.getFirst();
+    }
+
+    private Stream<TillOperation> streamCharges() {
+        return observer.getOperations().stream().filter(operation -> operation.type == OperationKind.SUPPLIER_CHARGE);
     }
 }

@@ -3,25 +3,29 @@ package com.valmere.escrow.simulation;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.simulation.ApiClient.Answer;
 import com.valmere.escrow.simulation.ApiClient.Request;
-import com.valmere.escrow.simulation.model.ChainModel;
 import com.valmere.escrow.simulation.model.Key;
+import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
-/** An operator who imports, adjusts, blocks and reads at random hub nodes. */
+/** An operator who imports, adjusts, blocks and changes settings at random hub nodes. */
 final class HubWorkload {
+    static final int MEAN_WRITE_GAP_MS = 1_000;
+
     private static final long STAPLE_STOCK = 1_000_000;
 
     record DemandRow(int store, String sku, long unitsPerDay) {}
@@ -32,29 +36,26 @@ final class HubWorkload {
 
     record Adjustment(long quantity, String reason, String allocation) {}
 
-    /** A hub's list of a store's operations, to be checked once every operation has an outcome. */
-    private record ArchiveRead(int store, JsonNode page) {}
-
     private final Simulator simulator;
     private final RunPlan plan;
     private final List<NodeId> hubNodes;
     private final ApiClient client;
-    private final ChainModel model;
+
     private final RandomGenerator random;
     private final Map<Key, Object> importRows = new LinkedHashMap<>();
     private final Map<Key, Long> hubCredits = new LinkedHashMap<>();
     private final List<String> importedSkus = new ArrayList<>();
     private final Set<String> countedRequests = new HashSet<>();
-    private final List<ArchiveRead> archiveReads = new ArrayList<>();
-    private int adjustmentCount;
-    private int auditCount;
 
-    HubWorkload(Simulator simulator, RunPlan plan, List<NodeId> hubNodes, ApiClient client, ChainModel model) {
+    private final Map<Integer, List<String>> skusByRetiredStore = new HashMap<>();
+    private int adjustmentCount;
+
+    HubWorkload(Simulator simulator, RunPlan plan, List<NodeId> hubNodes, ApiClient client) {
         this.simulator = simulator;
         this.plan = plan;
         this.hubNodes = hubNodes;
         this.client = client;
-        this.model = model;
+
         this.random = simulator.createRandom();
         for (String sku : plan.skus()) {
             long stock = random.nextLong(List.of(4, 40, 150, 150, 5_000).get(random.nextInt(5)));
@@ -80,13 +81,30 @@ final class HubWorkload {
         importRows.keySet().stream().filter(_ -> random.nextInt(5) > 0).forEach(this::importRow);
     }
 
-    void sendRandomRequest() {
-        if (importedSkus.isEmpty() || random.nextInt(6) == 0) {
+    Optional<String> drawImportedSku() {
+        return importedSkus.isEmpty()
+                ? Optional.empty()
+                : Optional.of(importedSkus.get(random.nextInt(importedSkus.size())));
+    }
+
+    /** Gives about half of the imported items an opening count at most stores. */
+    void importInitialStock() {
+        for (String sku : importedSkus) {
+            if (random.nextBoolean()) {
+                IntStream.rangeClosed(1, plan.getInitialStoreCount())
+                        .filter(_ -> random.nextInt(4) > 0)
+                        .forEach(store -> importStock(store, sku));
+            }
+        }
+    }
+
+    void sendRandomWrite() {
+        String sku = drawImportedSku().orElse(null);
+        if (sku == null || random.nextInt(4) == 0) {
             importRow(List.copyOf(importRows.keySet()).get(random.nextInt(importRows.size())));
             return;
         }
-        String sku = importedSkus.get(random.nextInt(importedSkus.size()));
-        switch (random.nextInt(20)) {
+        switch (random.nextInt(13)) {
             case 0, 1, 2, 3 -> adjustItem(sku, random.nextLong(1, 60));
             case 4, 5 -> adjustItem(sku, -random.nextLong(1, 30));
             case 6 -> changeItem(sku, "blocked", random.nextInt(3) == 0);
@@ -94,30 +112,34 @@ final class HubWorkload {
                 changeItem(
                         sku, "oversell_limit", Arrays.asList(null, 0, 3, 1_000).get(random.nextInt(4)));
             case 9 -> changeSettings();
-            case 10, 11 -> readArchive(random.nextInt(1, plan.storeCount()));
-            case 12 -> startAudit();
-            case 13 ->
+            case 10 ->
                 sendImport(
                         "demand",
                         new DemandRow(random.nextInt(1, plan.storeCount()), sku, random.nextLong(10_000)),
                         _ -> {});
-            default -> {
-                Consumer<JsonNode> check = model.beginItemRead(sku);
-                send(Request.ofGet(hubNodes, "/v1/items/" + sku), answer -> check.accept(answer.body()));
-            }
+            default -> importStock(1 + random.nextInt(plan.getInitialStoreCount()), sku);
         }
     }
 
     void changeItem(String sku, String field, Object value) {
-        send(Request.ofWrite(hubNodes, "PUT", "/v1/items/" + sku, Collections.singletonMap(field, value)), _ -> {});
+        client.sendExpectingSuccess(
+                Request.ofWrite(hubNodes, "PUT", "/v1/items/" + sku, Collections.singletonMap(field, value)), _ -> {});
     }
 
     void openStore(int store) {
-        send(Request.ofWrite(hubNodes, "PUT", "/v1/stores/" + store, Map.of()), _ -> {});
+        client.sendExpectingSuccess(Request.ofWrite(hubNodes, "PUT", "/v1/stores/" + store, Map.of()), _ -> {});
     }
 
-    void retireStore(int store) {
-        send(Request.ofWrite(hubNodes, "POST", "/v1/stores/" + store + "/retire", Map.of("force", false)), _ -> {});
+    /** Returns the items that {@code store} must come to know. A retired store learns of no later ones. */
+    List<String> listSkusOf(int store) {
+        return skusByRetiredStore.getOrDefault(store, importedSkus);
+    }
+
+    void retireStore(int store, boolean isForced) {
+        skusByRetiredStore.putIfAbsent(store, List.copyOf(importedSkus));
+        client.sendExpectingSuccess(
+                Request.ofWrite(hubNodes, "POST", "/v1/stores/" + store + "/retire", Map.of("force", isForced)),
+                _ -> {});
     }
 
     void awaitRebuild(int store) {
@@ -137,14 +159,6 @@ final class HubWorkload {
         }
     }
 
-    void checkArchiveReads() {
-        archiveReads.forEach(read -> model.getHistory()
-                .checkArchive(
-                        read.store(),
-                        read.page().required("operations").valueStream().toList(),
-                        read.page().required("complete_through").asLong()));
-    }
-
     private void importRow(Key key) {
         Object row = importRows.get(key);
         sendImport(row instanceof ProductRow ? "products" : "accounts", row, _ -> {
@@ -160,18 +174,13 @@ final class HubWorkload {
         });
     }
 
-    private void sendImport(String subject, Object row, Consumer<Answer> listener) {
-        send(Request.ofWrite(hubNodes, "POST", "/v1/imports/" + subject, Map.of("rows", List.of(row))), listener);
+    private void importStock(int store, String sku) {
+        sendImport("stock", new StockRow(store, sku, random.nextLong(random.nextBoolean() ? 8 : 80)), _ -> {});
     }
 
-    /** An audit under faults may fail to finish, but must never find a difference. */
-    private void startAudit() {
-        send(
-                Request.ofWrite(hubNodes, "PUT", "/v1/audits/under-faults-" + auditCount++, Map.of()),
-                answer -> answer.body()
-                        .required("hubs")
-                        .forEach(hub ->
-                                P1.check(hub.required("difference_count").asLong() == 0, "an audit finds %s", hub)));
+    private void sendImport(String subject, Object row, Consumer<JsonNode> listener) {
+        client.sendExpectingSuccess(
+                Request.ofWrite(hubNodes, "POST", "/v1/imports/" + subject, Map.of("rows", List.of(row))), listener);
     }
 
     private void adjustItem(String sku, long quantity) {
@@ -195,22 +204,10 @@ final class HubWorkload {
 
         Map<String, Object> settings = new LinkedHashMap<>();
         settings.put("roaming_allowance_cap", cap);
+        settings.put("found_limit", random.nextInt(4) == 0 ? 0 : plan.foundLimit());
         settings.put(
                 "reclaim_policy",
                 List.of("full", "full", "full", "forecast", "none").get(random.nextInt(5)));
-        send(Request.ofWrite(hubNodes, "PUT", "/v1/settings", settings), _ -> {});
-    }
-
-    private void readArchive(int store) {
-        send(
-                Request.ofGet(hubNodes, "/v1/stores/" + store + "/operations?limit=10000"),
-                answer -> archiveReads.add(new ArchiveRead(store, answer.body())));
-    }
-
-    private void send(Request request, Consumer<Answer> listener) {
-        client.send(request, answer -> {
-            P1.check(answer.status() / 100 == 2, "%s got %s", request, answer);
-            listener.accept(answer);
-        });
+        client.sendExpectingSuccess(Request.ofWrite(hubNodes, "PUT", "/v1/settings", settings), _ -> {});
     }
 }

@@ -1,12 +1,15 @@
 package com.valmere.escrow.simulation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.simulation.model.LedgerStep;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.function.ObjIntConsumer;
 
 /** Reports a ledger replica's state after each command, with the command's index in its Raft entry. */
@@ -15,6 +18,7 @@ final class ObservedLedger<R> implements StateMachine<R> {
     private final ObjIntConsumer<LedgerStep> observer;
     private long lastIndex;
     private int indexInBatch;
+    private long feedCursor;
 
     ObservedLedger(StateMachine<R> ledger, ObjIntConsumer<LedgerStep> observer) {
         this.ledger = ledger;
@@ -23,10 +27,11 @@ final class ObservedLedger<R> implements StateMachine<R> {
 
     @Override
     public R apply(long index, ByteString command) {
+        LedgerStep.listFeedEntries((Ledger) ledger, feedCursor).forEach(entry -> feedCursor = entry.getId());
         R result = ledger.apply(index, command);
         indexInBatch = index == lastIndex ? indexInBatch + 1 : 0;
         lastIndex = index;
-        observer.accept(LedgerStep.capture((Ledger) ledger), indexInBatch);
+        observer.accept(LedgerStep.capture((Ledger) ledger, parseCommand(command), feedCursor), indexInBatch);
         return result;
     }
 
@@ -43,12 +48,22 @@ final class ObservedLedger<R> implements StateMachine<R> {
     @Override
     public void restoreSnapshot(InputStream input) throws IOException {
         lastIndex = 0;
+        feedCursor = 0;
         ledger.restoreSnapshot(input);
     }
 
     @Override
     public void reset() throws IOException {
         lastIndex = 0;
+        feedCursor = 0;
         ledger.reset();
+    }
+
+    private static LedgerCommand parseCommand(ByteString command) {
+        try {
+            return LedgerCommand.parseFrom(command);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

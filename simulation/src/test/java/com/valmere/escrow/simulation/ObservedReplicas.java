@@ -6,7 +6,7 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.simulation.model.ChainModel;
+import com.valmere.escrow.simulation.model.RunObserver;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,13 +15,13 @@ import java.util.Map;
 final class ObservedReplicas {
     private final Simulator simulator;
     private final int snapshotIntervalEntries;
-    private final ChainModel model;
+    private final RunObserver observer;
     private final Map<NodeId, Replica<?>> replicas = new HashMap<>();
 
-    ObservedReplicas(Simulator simulator, int snapshotIntervalEntries, ChainModel model) {
+    ObservedReplicas(Simulator simulator, int snapshotIntervalEntries, RunObserver observer) {
         this.simulator = simulator;
         this.snapshotIntervalEntries = snapshotIntervalEntries;
-        this.model = model;
+        this.observer = observer;
     }
 
     Replica.Factory createFactory(NodeContext context) {
@@ -52,6 +52,7 @@ final class ObservedReplicas {
     private <R> StateMachine<R> observeLedger(int shard, StateMachine<R> ledger) {
         return new ObservedLedger<>(
                 ledger,
-                (step, indexInBatch) -> simulator.schedule(0, () -> model.recordLedgerStep(shard, step, indexInBatch)));
+                (step, indexInBatch) ->
+                        simulator.schedule(0, () -> observer.recordLedgerStep(shard, step, indexInBatch)));
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
 
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.store.state.Session;
@@ -14,23 +15,36 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A protocol rule that is removed by putting a few instructions in front of one production method, as it is loaded. */
+/** A protocol rule that is removed by rewriting one production method as its class is loaded. */
 enum PlantedBug {
     /** The store takes every reply for one of its current epoch. */
     NO_EPOCH_FENCE("store.link.HubLink", "handleReply"),
-    /** The shard merges a report wherever it starts: {@code return true}. */
+    /** The shard merges a report wherever it starts. */
     NO_CURSOR_CHECK("hub.ledger.ReportMerger", "startsAtCursor"),
-    /** The shard reclaims every slice of a partitioned store: {@code return reclaimable}. */
-    NO_OVERSELL_LIMIT("hub.ledger.Grants", "limitOversell"),
-    /** A claim closes before the other stores have released the key: {@code return false}. */
-    NO_SETTLEMENT_WAIT("hub.ledger.Settlement", "isWaiting");
+    /** The shard enlarges slices regardless of the oversell limit. */
+    NO_OVERSELL_LIMIT("hub.ledger.Grants", "getHeadroom"),
+    /** A claim closes before the other stores have released the key. */
+    NO_SETTLEMENT_WAIT("hub.ledger.Settlement", "isWaiting"),
+    /** The store spends its whole slice in every mode. */
+    STANDBY_SPENT_WHILE_CONNECTED("store.state.Coverage", "checkDebit"),
+    /** The shard replaces the spent standby units at each reconnection. */
+    STANDBY_RENEWED_BY_FLAP("hub.ledger.Counts", "applyStockSums"),
+    /** The shard applies a count's effect on the balance twice. */
+    COUNT_APPLIED_TWICE("hub.ledger.Adjustments", "applyCount"),
+    /** The shard cancels a find although connected stores hold those units, so that they can sell below zero. */
+    FIND_CANCELLED_UNCONDITIONALLY("hub.ledger.Adjustments", "tryFindCancellation");
 
     private static final String PROJECT_PACKAGE = "com.valmere.escrow.";
 
@@ -56,13 +70,62 @@ enum PlantedBug {
         };
     }
 
-    private void emitPrologue(CodeBuilder code) {
-        switch (this) {
-            case NO_EPOCH_FENCE -> emitEpochOverride(code);
-            case NO_CURSOR_CHECK -> code.iconst_1().ireturn();
-            case NO_OVERSELL_LIMIT -> code.lload(code.parameterSlot(1)).lreturn();
-            case NO_SETTLEMENT_WAIT -> code.iconst_0().ireturn();
-        }
+    private CodeTransform createTransform() {
+        return switch (this) {
+            case NO_EPOCH_FENCE -> prependCode(this::emitEpochOverride);
+            case NO_CURSOR_CHECK -> prependCode(code -> code.iconst_1().ireturn());
+            case NO_OVERSELL_LIMIT ->
+                prependCode(code -> code.loadConstant((long) Integer.MAX_VALUE).lreturn());
+            case NO_SETTLEMENT_WAIT -> prependCode(code -> code.iconst_0().ireturn());
+            case STANDBY_SPENT_WHILE_CONNECTED ->
+                replaceCall("isLive", code -> code.pop().iconst_0());
+            case STANDBY_RENEWED_BY_FLAP -> prependCode(PlantedBug::emitStandbyRenewal);
+            case COUNT_APPLIED_TWICE ->
+                prependCode(
+                        code -> code.lload(code.parameterSlot(2)).dup2().ladd().lstore(code.parameterSlot(2)));
+            // Both calls have the operands (this, item, quantity). The first becomes false, and the second quantity.
+            case FIND_CANCELLED_UNCONDITIONALLY ->
+                replaceCall("recallForRemoval", code -> code.pop2().pop2().iconst_0())
+                        .andThen(replaceCall(
+                                "limitToGrantRule",
+                                code -> code.dup2_x2().pop2().pop2()));
+        };
+    }
+
+    private static CodeTransform prependCode(Consumer<CodeBuilder> prologue) {
+        return new CodeTransform() {
+            @Override
+            public void atStart(CodeBuilder code) {
+                prologue.accept(code);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
+            }
+        };
+    }
+
+    private static CodeTransform replaceCall(String calleeName, Consumer<CodeBuilder> replacement) {
+        return (code, element) -> {
+            if (element instanceof InvokeInstruction call && call.name().equalsString(calleeName)) {
+                replacement.accept(code);
+            } else {
+                code.with(element);
+            }
+        };
+    }
+
+    /** Emits {@code PlantedLedgerCode.renewStandby(item, session, sum)}. */
+    private static void emitStandbyRenewal(CodeBuilder code) {
+        List<ClassDesc> parameterTypes = Stream.of("hub.ledger.table.Item", "hub.ledger.Session", "protocol.KeySum")
+                .map(name -> ClassDesc.of(PROJECT_PACKAGE + name))
+                .toList();
+        IntStream.range(0, parameterTypes.size()).map(code::parameterSlot).forEach(code::aload);
+        code.invokestatic(
+                ClassDesc.of(PROJECT_PACKAGE + "hub.ledger.PlantedLedgerCode"),
+                "renewStandby",
+                MethodTypeDesc.of(CD_void, parameterTypes));
     }
 
     /** Emits {@code reply = reply.toBuilder().setEpoch(link.session.getEpoch()).build()}. */
@@ -86,18 +149,8 @@ enum PlantedBug {
         if (model.methods().stream().noneMatch(isTarget)) {
             throw new LinkageError(className + " has no method " + methodName);
         }
-        CodeTransform addPrologue = new CodeTransform() {
-            @Override
-            public void atStart(CodeBuilder code) {
-                emitPrologue(code);
-            }
-
-            @Override
-            public void accept(CodeBuilder code, CodeElement element) {
-                code.with(element);
-            }
-        };
-        return ClassFile.of().transformClass(model, ClassTransform.transformingMethodBodies(isTarget, addPrologue));
+        return ClassFile.of()
+                .transformClass(model, ClassTransform.transformingMethodBodies(isTarget, createTransform()));
     }
 
     private final class Loader extends ClassLoader {

@@ -27,7 +27,8 @@ record RunPlan(
         StoreSettings storeSettings,
         int snapshotIntervalEntries,
         int meanRequestGapMs,
-        int meanFaultGapMs) {
+        int meanFaultGapMs,
+        int foundLimit) {
     static final long FAULT_PHASE_MS = 60_000;
 
     /** An item of which every store always holds enough, as a GTIN. Only the availability probe sells it. */
@@ -78,7 +79,8 @@ record RunPlan(
                 random.nextInt(4) == 0 ? StoreSettings.DEFAULT : StoreSettings.SMALL,
                 random.nextInt(15, 300),
                 random.nextInt(20, 200),
-                random.nextInt(300, 3_000));
+                random.nextInt(300, 3_000),
+                random.nextInt(1, 30));
     }
 
     int getInitialStoreCount() {

@@ -2,8 +2,11 @@ package com.valmere.escrow.simulation.model;
 
 import static com.valmere.escrow.simulation.model.Promise.P2;
 import static com.valmere.escrow.simulation.model.Promise.P3;
+import static com.valmere.escrow.simulation.model.Promise.P4;
 import static com.valmere.escrow.simulation.model.Promise.P5;
 
+import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.TillOperation.Change;
@@ -16,10 +19,12 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Checks what tills are told against what the shards have committed. It shares no logic with either. */
-public final class ChainModel {
+public final class ChainModel implements RunObserver {
     private final History history = new History();
     private final Map<Key, KeyModel> keyModels = new HashMap<>();
     private final List<ShardModel> shards;
+    private final Map<TillOperation, RefusalModel> openOperations = new HashMap<>();
+    private final FoundLimitModel foundLimits = new FoundLimitModel(this::getShard);
     private final int storeCount;
     private long maxAllowanceCap;
 
@@ -34,13 +39,30 @@ public final class ChainModel {
         return history;
     }
 
+    @Override
+    public List<TillOperation> getOperations() {
+        return history.getOperations();
+    }
+
+    @Override
     public void recordLedgerStep(int shard, LedgerStep step, int indexInBatch) {
-        maxAllowanceCap = Math.max(maxAllowanceCap, step.keys().isEmpty() ? 0 : step.allowanceCap());
+        maxAllowanceCap = Math.max(
+                maxAllowanceCap, step.keys().isEmpty() ? 0 : step.settings().getRoamingAllowanceCap());
         shards.get(shard - 1).checkStep(step, indexInBatch);
+    }
+
+    public void recordRequest(TillOperation operation) {
+        history.recordRequest(operation);
+        openOperations.put(operation, new RefusalModel(operation, shards));
     }
 
     public void recordOutcome(TillOperation operation, int status, JsonNode response) {
         history.recordOutcome(operation, status, response);
+        RefusalModel refusal = openOperations.remove(operation);
+        if (refusal != null) {
+            refusal.checkOutcome(history);
+            foundLimits.recordOutcome(operation);
+        }
         if (operation.isAccepted()) {
             operation.getChanges().stream()
                     .filter(change -> change.quantity() < 0)
@@ -56,8 +78,7 @@ public final class ChainModel {
 
     /** Returns the check for a hub's answer to a read of {@code sku} that is sent now. */
     public Consumer<JsonNode> beginItemRead(String sku) {
-        List<LedgerStep> steps =
-                shards.get(Skus.getShard(sku, shards.size()) - 1).getSteps();
+        List<LedgerStep> steps = getShard(Key.ofItem(sku)).getSteps();
         int firstStep = steps.size() - 1;
         return item -> {
             long balance =
@@ -81,22 +102,36 @@ public final class ChainModel {
             KeyState state = step.keys().get(Key.ofAccount(account));
             if (state != null && !state.isParked() && state.balance() > 0) {
                 long unit = Math.max(1, Long.highestOneBit(state.balance()) / 4);
-                long allowance =
-                        state.balance() >= step.allowanceCap() ? step.allowanceCap() : state.balance() / unit * unit;
+                long cap = step.settings().getRoamingAllowanceCap();
+                long allowance = state.balance() >= cap ? cap : state.balance() / unit * unit;
                 return slice == allowance || (allowance < slice && slice <= state.held());
             }
         }
         return slice == 0;
     }
 
-    /** Returns the position of {@code store} that {@code shard} has merged. */
-    public long getMergedPosition(int shard, int store) {
-        return shards.get(shard - 1)
-                .getSteps()
-                .getLast()
-                .sessions()
-                .get(store - 1)
-                .getMergedPosition();
+    @Override
+    public void recordChargeAttempt(TillOperation charge) {
+        LedgerStep step = getLastSteps().get(Keys.getHomeShard(charge.store, shards.size()) - 1);
+        P4.check(
+                !charge.hasOutcome()
+                        || charge.getPosition() <= step.getSession(charge.store).getMergedPosition(),
+                "%s ran before it was merged",
+                charge);
+    }
+
+    /** Returns what counts, imports of stock and cancelled finds have added to a balance. {@link StockRecordModel} checks each term. */
+    public long sumRecordCredits(Key item) {
+        long sum = 0;
+        long imported = 0;
+        for (LedgerStep step : getShard(item).getSteps()) {
+            sum += step.stockRows().isEmpty() ? 0 : step.getState(item).imported() - imported;
+            imported = step.getState(item).imported();
+            sum += Stream.concat(step.listCountAdjustments(item).stream(), step.listCancelledFinds(item).stream())
+                    .mapToLong(Adjustment::getQuantity)
+                    .sum();
+        }
+        return sum;
     }
 
     public List<LedgerStep> getLastSteps() {
@@ -106,15 +141,20 @@ public final class ChainModel {
     /** Runs the checks that need the outcome of every operation. */
     public void checkCompleteHistory() {
         history.checkReversals();
-        shards.forEach(shard -> shard.checkBalances(history));
+        shards.forEach(shard -> shard.checkMerges(history));
+        foundLimits.checkFinds(history);
+    }
+
+    private ShardModel getShard(Key item) {
+        return shards.get(Skus.getShard(item.name(), shards.size()) - 1);
     }
 
     private void checkOversell(Key key) {
         KeyModel model = keyModels.get(key);
         KeyState state = model == null ? null : model.getState();
-        long oversell = -(state == null ? 0 : state.hubCredits()) - history.getMaxNetChange(key);
+        long oversell = -(state == null ? 0 : state.getHubCredits()) - history.getMaxNetChange(key);
         long bound = switch (key.kind()) {
-            case ITEM -> model.getMaxOversell();
+            case ITEM -> model.getMaxOversell(history);
             case ACCOUNT -> getMaxOverdraft(key, model == null ? 0 : model.getMaxBalance());
             case GIFT_CARD -> 0;
         };

@@ -3,15 +3,15 @@ package com.valmere.escrow.simulation.model;
 import static com.valmere.escrow.simulation.model.Promise.P5;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Derives from the tills' record which sales were reversed in excess. Every outcome must be known. */
 public record ExcessReturnModel(History history) {
+    private record Direction(Key key, boolean isCredit) {}
+
     /** Checks that the {@code excess_return} elements of {@code discrepancies} name exactly those sales. */
     public void checkDiscrepancies(List<JsonNode> discrepancies) {
         List<String> expected = history
@@ -22,7 +22,7 @@ public record ExcessReturnModel(History history) {
                 .stream()
                 .filter(entry -> isExceeded(entry.getKey(), entry.getValue()))
                 .map(Map.Entry::getKey)
-                .map(sale -> sale.store + "/" + sale.till + "/" + sale.sequence)
+                .map(TillOperation::getId)
                 .sorted()
                 .toList();
         List<String> listed = discrepancies.stream()
@@ -36,20 +36,20 @@ public record ExcessReturnModel(History history) {
     }
 
     private static boolean isExceeded(TillOperation sale, List<TillOperation> reversals) {
-        Map<Key, Long> excessByItem = new HashMap<>();
-        Stream.concat(Stream.of(sale).filter(TillOperation::isAccepted), reversals.stream())
-                .flatMap(operation -> operation.getChanges().stream())
-                .filter(change -> change.key().kind() == Key.Kind.ITEM)
-                .forEach(change -> excessByItem.merge(change.key(), change.quantity(), Long::sum));
-        long earnedPoints = sale.isAccepted() ? getPoints(sale, "earn_points") : 0;
-        long reversedPoints = reversals.stream()
-                .mapToLong(reversal ->
-                        reversal.type == OperationKind.VOID ? earnedPoints : getPoints(reversal, "reverse_points"))
-                .sum();
-        return reversedPoints > earnedPoints || excessByItem.values().stream().anyMatch(quantity -> quantity > 0);
-    }
-
-    private static long getPoints(TillOperation operation, String field) {
-        return (long) operation.body.getOrDefault(field, 0L);
+        // Points are earned and redeemed apart, so each direction of a key has its own limit. Found units are never
+        // undone.
+        Map<Direction, Long> excesses = new HashMap<>();
+        if (sale.isAccepted()) {
+            sale.getRequestedChanges()
+                    .forEach(change -> excesses.merge(
+                            new Direction(change.key(), change.quantity() < 0),
+                            -Math.abs(change.quantity()),
+                            Long::sum));
+        }
+        reversals.stream()
+                .flatMap(reversal -> reversal.getChanges().stream())
+                .forEach(change -> excesses.merge(
+                        new Direction(change.key(), change.quantity() > 0), Math.abs(change.quantity()), Long::sum));
+        return excesses.values().stream().anyMatch(excess -> excess > 0);
     }
 }

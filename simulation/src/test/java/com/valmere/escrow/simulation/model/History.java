@@ -33,9 +33,12 @@ public final class History {
         return acceptedByStore.computeIfAbsent(store, _ -> new TreeMap<>());
     }
 
-    public void recordRequest(TillOperation operation) {
-        NavigableMap<Long, TillOperation> accepted = getAccepted(operation.store);
-        operation.precedingPosition = accepted.isEmpty() ? 0 : accepted.lastKey();
+    public long getLastPosition(int store) {
+        return getAccepted(store).isEmpty() ? 0 : getAccepted(store).lastKey();
+    }
+
+    void recordRequest(TillOperation operation) {
+        operation.precedingPosition = getLastPosition(operation.store);
         operations.add(operation);
     }
 
@@ -65,12 +68,35 @@ public final class History {
         }
     }
 
+    /** Adds the operations in a hub's list with which {@code store} booked its pending deliveries. */
+    public void recordBookings(int store, List<JsonNode> archived) {
+        for (JsonNode listed : archived) {
+            if (listed.required("till").asString().equals(TillOperation.PENDING_DELIVERY_TILL)
+                    && !getAccepted(store)
+                            .containsKey(listed.required("position").asLong())) {
+                List<TillOperation> deliveries = findOperations(operation -> operation.store == store
+                        && operation.isPendingDelivery()
+                        && operation.sequence
+                                == listed.required("original")
+                                        .required("sequence")
+                                        .asLong());
+                P1.check(deliveries.size() == 1, "%s books no pending delivery", listed);
+                operations.add(deliveries.getFirst().createBooking(listed));
+                recordOutcome(operations.getLast(), 201, listed);
+            }
+        }
+    }
+
     /**
      * Returns the most that operations can have added to {@code key}, where an unanswered credit counts and an unanswered
      * debit does not. Once every operation has an outcome, it is exact.
      */
     public long getMaxNetChange(Key key) {
-        return sumChanges(key, operation -> !operation.isRefused(), 1) - sumChanges(key, TillOperation::isAccepted, -1);
+        return sumChanges(key, operation -> !operation.isRefused(), 1)
+                + operations.stream()
+                        .mapToLong(operation -> operation.getMaxUnknownCredit(key))
+                        .sum()
+                - sumChanges(key, TillOperation::isAccepted, -1);
     }
 
     /** Sums the magnitudes of the changes of {@code key} that have {@code sign}. */
@@ -98,10 +124,13 @@ public final class History {
         for (int i = 0; i < expected.size(); i++) {
             TillOperation operation = expected.get(i);
             JsonNode request = Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(operation.body));
-            for (String field : List.of("till", "sequence", "lines", "account", "amount", "redeem_points")) {
+            for (String field : List.of(
+                    "till", "sequence", "lines", "account", "amount", "redeem_points", "restore_points", "reason")) {
+                String listedField =
+                        field.equals("lines") && operation.response.has("pending_lines") ? "pending_lines" : field;
                 P1.check(
                         !request.has(field)
-                                || request.get(field).equals(archived.get(i).get(field)),
+                                || request.get(field).equals(archived.get(i).get(listedField)),
                         "a hub lists %s for %s",
                         archived.get(i),
                         operation);
@@ -157,10 +186,7 @@ public final class History {
         boolean isBlockedInCut = accepted.type == OperationKind.ACCOUNT_SIGNUP
                 || accepted.type == OperationKind.GIFT_CARD_ISSUE
                 || "found".equals(accepted.body.get("reason"));
-        P3.check(
-                !isBlockedInCut || !accepted.getText("mode").equals("partitioned"),
-                "%s was accepted in a cut",
-                accepted);
+        P3.check(!isBlockedInCut || !accepted.isPartitioned(), "%s was accepted in a cut", accepted);
         if (accepted.type == OperationKind.ACCOUNT_SIGNUP) {
             List<TillOperation> signups = findOperations(operation -> operation.type == OperationKind.ACCOUNT_SIGNUP
                     && operation.isAccepted()

@@ -1,25 +1,35 @@
 package com.valmere.escrow.simulation.model;
 
+import static com.valmere.escrow.simulation.model.Promise.P1;
 import static com.valmere.escrow.simulation.model.Promise.P2;
 import static com.valmere.escrow.simulation.model.Promise.P5;
 import static com.valmere.escrow.simulation.model.Promise.S3;
 
+import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ReclaimPolicy;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
+import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Follows one item or account through its shard's commands, and checks the grant rule and the settlement rule. */
 final class KeyModel {
     private final Key key;
-    private final long[] slicesAtCut;
-    private final long[] partitionedSlices;
+    private final int storeCount;
+
+    /** By store, from store 1: the whole slices at the end of the cuts that are merged but not yet settled. */
+    private final long[] unsettledSlices;
+
     private final Set<List<Long>> compensatedEpochs = new HashSet<>();
-    private KeyState state = new KeyState(0, 0, 0, List.of(), 0, true);
+    private LedgerStep step;
+    private KeyState state = KeyState.ABSENT;
     private long maxBalance;
 
     /** The compensated part of the negative balance. For an account, the total of its compensations. */
@@ -27,8 +37,8 @@ final class KeyModel {
 
     KeyModel(Key key, int storeCount) {
         this.key = key;
-        this.slicesAtCut = new long[storeCount];
-        this.partitionedSlices = new long[storeCount];
+        this.storeCount = storeCount;
+        this.unsettledSlices = new long[storeCount];
     }
 
     KeyState getState() {
@@ -39,14 +49,33 @@ final class KeyModel {
         return maxBalance;
     }
 
-    /** Returns P2's bound for an item: what is compensated, and the slices of stores whose cut is not yet settled. */
-    long getMaxOversell() {
-        return debt + Arrays.stream(slicesAtCut).sum();
+    /**
+     * Returns P2's bound for an item: what is compensated, and the slices of stores whose cut is not yet settled. A store
+     * may notice its cut before the shard does, and its standby part is then at stake too.
+     */
+    long getMaxOversell(History history) {
+        long bound = debt + Arrays.stream(unsettledSlices).sum();
+        for (int store = 1; store <= storeCount; store++) {
+            Slice slice = state.getSlice(store);
+            if (step.isPartitioned(store)) {
+                bound += slice.held();
+            } else if (history
+                    .getAccepted(store)
+                    .tailMap(step.getSession(store).getMergedPosition(), false)
+                    .values()
+                    .stream()
+                    .anyMatch(TillOperation::isPartitioned)) {
+                bound += slice.held() - slice.exclusive();
+            }
+        }
+        return bound;
     }
 
-    void checkStep(LedgerStep step, List<Compensation> newCompensations) {
+    void checkStep(LedgerStep newStep, List<Compensation> newCompensations) {
+        LedgerStep previousStep = Objects.requireNonNullElse(step, newStep);
         KeyState previous = state;
-        state = step.keys().get(key);
+        step = newStep;
+        state = step.getState(key);
         maxBalance = Math.max(maxBalance, state.balance());
         for (Compensation compensation : newCompensations) {
             debt += compensation.getQuantity();
@@ -57,48 +86,89 @@ final class KeyModel {
         }
         P5.check(-state.balance() <= debt || step.hasOpenClaims(), "%s has an overrun without a claim: %s", key, state);
         if (key.kind() == Key.Kind.ITEM) {
-            checkOvercommitment(previous);
-            checkSlices(step);
+            checkSums(key, step);
+            checkGrantRule(previous, Math.max(getOversellLimit(previousStep), getOversellLimit(step)));
+            checkSettlement(previousStep);
         }
     }
 
-    /** Slices may come to exceed the balance only by a reclaim within the limit, or by a negative adjustment. */
-    private void checkOvercommitment(KeyState previous) {
-        long removed = Math.max(0, previous.hubCredits() - state.hubCredits());
-        long limit = Math.max(previous.oversellLimit(), state.oversellLimit());
+    /** The checks of an item that need no earlier step. */
+    static void checkSums(Key key, LedgerStep step) {
+        KeyState state = step.getState(key);
+        S3.check(
+                state.slices().stream().mapToLong(Slice::held).sum() == state.held()
+                        && step.sessions().stream()
+                                .allMatch(session -> isValidSlice(state.getSlice(session.getStore()), session)),
+                "%s has inconsistent slices: %s",
+                key,
+                state);
+        long located = state.slices().stream()
+                .map(Slice::stock)
+                .filter(Objects::nonNull)
+                .mapToLong(Long::longValue)
+                .sum();
+        P1.check(
+                state.balance() == state.unlocated() + located,
+                "the stock records of %s do not add up: %s",
+                key,
+                state);
+    }
+
+    /**
+     * A grant and a cancelled find keep both invariants. Only a removal, which states a fact, may leave the slices further
+     * above the balance than {@code oversellLimit}.
+     */
+    private void checkGrantRule(KeyState previous, long oversellLimit) {
+        List<Adjustment> cancelledFinds = step.listCancelledFinds(key);
+        boolean hasExclusiveGrant = IntStream.rangeClosed(1, storeCount)
+                .anyMatch(store -> state.getSlice(store).exclusive()
+                        > previous.getSlice(store).exclusive());
         P2.check(
-                state.held() - state.balance() <= Math.max(limit, previous.held() - previous.balance()) + removed,
+                (!hasExclusiveGrant && cancelledFinds.isEmpty()) || step.sumLiveExclusive(key) <= state.balance(),
+                "the exclusive parts of %s exceed its balance: %s became %s",
+                key,
+                previous,
+                state);
+        long removed = step.feedEntries().stream()
+                .map(FeedEntry::getAdjustment)
+                .filter(adjustment -> adjustment.getSku().equals(key.name()) && !cancelledFinds.contains(adjustment))
+                .mapToLong(adjustment -> Math.max(0, -adjustment.getQuantity()))
+                .sum();
+        P2.check(
+                state.held() - state.balance()
+                        <= Math.max(oversellLimit, previous.held() - previous.balance()) + removed,
                 "%s exceeds its oversell limit: %s became %s",
                 key,
                 previous,
                 state);
-        S3.check(
-                state.slices().stream().mapToLong(Long::longValue).sum() == state.held()
-                        && state.slices().stream().allMatch(slice -> slice >= 0),
-                "%s has inconsistent slices: %s",
-                key,
-                state);
     }
 
-    private void checkSlices(LedgerStep step) {
-        long liveHeld = 0;
-        for (SessionView session : step.sessions()) {
-            int index = session.getStore() - 1;
-            long held = state.slices().get(index);
-            long partitionedHeld = session.getMode() == SessionMode.SESSION_MODE_PARTITIONED ? held : 0;
-            slicesAtCut[index] += Math.max(0, partitionedHeld - partitionedSlices[index]);
-            partitionedSlices[index] = partitionedHeld;
-            liveHeld += held - partitionedHeld;
-        }
-        if (liveHeld > Math.max(0, state.balance()) || -state.balance() > debt) {
-            P5.check(step.hasOpenClaims(), "%s is in deficit without a claim: %s, debt %d", key, state, debt);
-            return;
-        }
-        debt = Math.min(debt, Math.max(0, -state.balance()));
-        for (SessionView session : step.sessions()) {
-            if (session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
-                slicesAtCut[session.getStore() - 1] = 0;
+    /** A promotion in flight counts in full, even if the store has meanwhile released those standby units. */
+    private static boolean isValidSlice(Slice slice, SessionView session) {
+        return slice.held() >= 0
+                && slice.exclusive() >= 0
+                && (slice.exclusive() <= slice.held() || session.getAppliedDirective() < session.getLastDirective());
+    }
+
+    private long getOversellLimit(LedgerStep limitStep) {
+        return limitStep.settings().getReclaimPolicy() == ReclaimPolicy.RECLAIM_POLICY_NONE
+                ? 0
+                : limitStep.getState(key).oversellLimit();
+    }
+
+    private void checkSettlement(LedgerStep previousStep) {
+        for (int store = 1; store <= storeCount; store++) {
+            if (step.getSession(store).getEpoch()
+                    != previousStep.getSession(store).getEpoch()) {
+                unsettledSlices[store - 1] +=
+                        previousStep.getState(key).getSlice(store).held();
             }
+        }
+        if (step.sumLiveExclusive(key) > Math.max(0, state.balance()) || -state.balance() > debt) {
+            P5.check(step.hasOpenClaims(), "%s is in deficit without a claim: %s, debt %d", key, state, debt);
+        } else {
+            debt = Math.min(debt, Math.max(0, -state.balance()));
+            Arrays.fill(unsettledSlices, 0);
         }
     }
 }

@@ -1,73 +1,96 @@
 package com.valmere.escrow.simulation.model;
 
 import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** What an operator could read from one shard just after one command. */
+/**
+ * What an operator could read from one shard just after one command.
+ *
+ * @param feedEntries the entries that the command added to the feed
+ * @param stockRows the rows of the command, if it is an import of stock
+ */
 public record LedgerStep(
         long ledgerIndex,
         List<SessionView> sessions,
         Map<Key, KeyState> keys,
         List<Compensation> compensations,
-        long allowanceCap) {
-    /**
-     * @param hubCredits what was imported and adjusted
-     * @param slices by store, from store 1; empty for an account
-     */
-    public record KeyState(
-            long balance, long hubCredits, long held, List<Long> slices, long oversellLimit, boolean isParked) {}
+        LedgerSettings settings,
+        List<FeedEntry> feedEntries,
+        List<StockRow> stockRows) {
+    static final LedgerStep INITIAL = new LedgerStep(
+            0, List.of(), Map.of(), List.of(), LedgerSettings.getDefaultInstance(), List.of(), List.of());
 
-    public static LedgerStep capture(Ledger ledger) {
-        Page all = Page.newBuilder().setLimit(10_000).build();
-        Map<Key, KeyState> keys = new LinkedHashMap<>();
-        for (ItemView item :
-                query(ledger, LedgerQuery.newBuilder().setListItems(all)).getItemsList()) {
-            List<Long> slices =
-                    query(ledger, LedgerQuery.newBuilder().setGetItemSlices(item.getSku())).getSlicesList().stream()
-                            .map(SliceView::getHeld)
-                            .toList();
-            long hubCredits = item.getImported() + item.getAdjusted();
-            keys.put(
-                    Key.ofItem(item.getSku()),
-                    new KeyState(
-                            item.getBalance(), hubCredits, item.getHeld(), slices, item.getOversellLimit(), false));
+    private static final Page WHOLE_LIST = Page.newBuilder().setLimit(10_000).build();
+
+    public record StockRow(int store, String sku, long stock) {}
+
+    /** @param stock the store's stock record, or null if the store does not carry the item */
+    public record Slice(long held, long exclusive, Long stock) {}
+
+    /** @param slices by store, from store 1; empty for an account */
+    public record KeyState(
+            long balance,
+            long imported,
+            long adjusted,
+            long held,
+            long unlocated,
+            List<Slice> slices,
+            long oversellLimit,
+            boolean isParked) {
+        static final KeyState ABSENT = new KeyState(0, 0, 0, 0, 0, List.of(), 0, true);
+
+        long getHubCredits() {
+            return imported + adjusted;
         }
-        for (BalanceView view :
-                query(ledger, LedgerQuery.newBuilder().setListBalances(all)).getBalancesList()) {
-            if (Keys.isAccount(view.getKey())) {
-                keys.put(
-                        Key.ofAccount(Keys.formatAccount(view.getKey())),
-                        new KeyState(
-                                view.getBalance(),
-                                view.getImported(),
-                                view.getHeld(),
-                                List.of(),
-                                0,
-                                view.getIsParked()));
-            }
+
+        Slice getSlice(int store) {
+            return store <= slices.size() ? slices.get(store - 1) : new Slice(0, 0, null);
         }
+    }
+
+    /** @param feedCursor the id of the feed's last entry before {@code command} */
+    public static LedgerStep capture(Ledger ledger, LedgerCommand command, long feedCursor) {
+        ImportStock rows = command.getImportStock();
         return new LedgerStep(
                 ledger.getAppliedIndex(),
-                query(ledger, LedgerQuery.newBuilder().setListSessions(all)).getSessionsList(),
-                keys,
-                query(ledger, LedgerQuery.newBuilder().setListCompensations(all))
+                query(ledger, LedgerQuery.newBuilder().setListSessions(WHOLE_LIST))
+                        .getSessionsList(),
+                captureKeys(ledger),
+                query(ledger, LedgerQuery.newBuilder().setListCompensations(WHOLE_LIST))
                         .getCompensationsList(),
                 query(ledger, LedgerQuery.newBuilder().setGetSummary(Tick.getDefaultInstance()))
                         .getSummary()
-                        .getSettings()
-                        .getRoamingAllowanceCap());
+                        .getSettings(),
+                listFeedEntries(ledger, feedCursor),
+                IntStream.range(0, rows.getStoresCount())
+                        .mapToObj(row -> new StockRow(rows.getStores(row), rows.getSkus(row), rows.getQuantities(row)))
+                        .toList());
+    }
+
+    public static List<FeedEntry> listFeedEntries(Ledger ledger, long afterId) {
+        return query(
+                        ledger,
+                        LedgerQuery.newBuilder()
+                                .setListFeed(WHOLE_LIST.toBuilder().setAfter(afterId)))
+                .getFeedEntriesList();
     }
 
     static Key getKey(Compensation compensation) {
@@ -76,8 +99,91 @@ public record LedgerStep(
                 : Key.ofItem(compensation.getSku());
     }
 
+    KeyState getState(Key key) {
+        return keys.getOrDefault(key, KeyState.ABSENT);
+    }
+
+    SessionView getSession(int store) {
+        return store <= sessions.size() ? sessions.get(store - 1) : SessionView.getDefaultInstance();
+    }
+
+    boolean isPartitioned(int store) {
+        return getSession(store).getMode() == SessionMode.SESSION_MODE_PARTITIONED;
+    }
+
+    /** Returns whether {@code store} is connected, and has applied every directive. */
+    boolean isSynchronized(int store) {
+        SessionView session = getSession(store);
+        return session.getMode() == SessionMode.SESSION_MODE_CONNECTED
+                && session.getAppliedDirective() == session.getLastDirective();
+    }
+
     boolean hasOpenClaims() {
         return sessions.stream().anyMatch(session -> session.getOpenClaimCount() > 0);
+    }
+
+    long sumLiveExclusive(Key item) {
+        return IntStream.rangeClosed(1, sessions.size())
+                .filter(store -> !isPartitioned(store))
+                .mapToLong(store -> getState(item).getSlice(store).exclusive())
+                .sum();
+    }
+
+    List<Adjustment> listCountAdjustments(Key item) {
+        return listStoreAdjustments(item, "count");
+    }
+
+    List<Adjustment> listCancelledFinds(Key item) {
+        return listStoreAdjustments(item, "found_cancelled");
+    }
+
+    private List<Adjustment> listStoreAdjustments(Key item, String reason) {
+        return feedEntries.stream()
+                .map(FeedEntry::getAdjustment)
+                .filter(adjustment -> adjustment.getStore() != 0
+                        && adjustment.getSku().equals(item.name())
+                        && adjustment.getReason().equals(reason))
+                .toList();
+    }
+
+    private static Map<Key, KeyState> captureKeys(Ledger ledger) {
+        Map<Key, KeyState> keys = new LinkedHashMap<>();
+        for (ItemView item :
+                query(ledger, LedgerQuery.newBuilder().setListItems(WHOLE_LIST)).getItemsList()) {
+            List<Slice> slices =
+                    query(ledger, LedgerQuery.newBuilder().setGetItemSlices(item.getSku())).getSlicesList().stream()
+                            .map(view -> new Slice(
+                                    view.getHeld(), view.getExclusive(), view.hasStock() ? view.getStock() : null))
+                            .toList();
+            keys.put(
+                    Key.ofItem(item.getSku()),
+                    new KeyState(
+                            item.getBalance(),
+                            item.getImported(),
+                            item.getAdjusted(),
+                            item.getHeld(),
+                            item.getUnlocated(),
+                            slices,
+                            item.getOversellLimit(),
+                            false));
+        }
+        for (BalanceView view : query(ledger, LedgerQuery.newBuilder().setListBalances(WHOLE_LIST))
+                .getBalancesList()) {
+            if (Keys.isAccount(view.getKey())) {
+                keys.put(
+                        Key.ofAccount(Keys.formatAccount(view.getKey())),
+                        new KeyState(
+                                view.getBalance(),
+                                view.getImported(),
+                                0,
+                                view.getHeld(),
+                                0,
+                                List.of(),
+                                0,
+                                view.getIsParked()));
+            }
+        }
+        return keys;
     }
 
     private static QueryResult query(Ledger ledger, LedgerQuery.Builder query) {

@@ -13,7 +13,9 @@ public enum Promise {
     /** Recovery finishes in time, every overrun has one compensation, and hub reads are current. */
     P5,
     /** No slice is lost, stranded or granted twice. */
-    S3;
+    S3,
+    /** A refusal names its true cause. */
+    CAUSE;
 
     /** Throws {@link AssertionError} with the formatted message unless {@code condition} holds. */
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -1,9 +1,12 @@
 package com.valmere.escrow.simulation.model;
 
 import static com.valmere.escrow.simulation.model.Promise.P1;
+import static com.valmere.escrow.simulation.model.Promise.P2;
 
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
+import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +29,16 @@ final class ShardModel {
 
     List<LedgerStep> getSteps() {
         return steps;
+    }
+
+    /** Returns the index of the latest step whose directives {@code store} is known to have applied, or 0. */
+    int findLastSynchronizedStep(int store) {
+        for (int index = steps.size() - 1; index > 0; index--) {
+            if (steps.get(index).isSynchronized(store)) {
+                return index;
+            }
+        }
+        return 0;
     }
 
     void checkStep(LedgerStep step, int indexInBatch) {
@@ -54,40 +67,77 @@ final class ShardModel {
     }
 
     /**
-     * Checks that after every command each balance was the sum of the accepted operations up to the stores' merged
-     * positions. This needs every operation's outcome, so it runs at the end.
+     * Checks each command against the accepted operations that it merged. This needs every operation's outcome, so it runs
+     * at the end.
      */
-    void checkBalances(History history) {
+    void checkMerges(History history) {
         Map<Key, Long> netChanges = new HashMap<>();
-        Map<Integer, Long> mergedPositions = new HashMap<>();
+        Map<Key, StockRecordModel> stockRecords = new HashMap<>();
+        LedgerStep previous = LedgerStep.INITIAL;
         for (LedgerStep step : steps) {
-            for (SessionView session : step.sessions()) {
-                long previous = mergedPositions.getOrDefault(session.getStore(), 0L);
-                P1.check(
-                        previous <= session.getMergedPosition(),
-                        "a merged position fell below %d: %s",
-                        previous,
-                        session);
-                mergedPositions.put(session.getStore(), session.getMergedPosition());
-                history
-                        .getAccepted(session.getStore())
-                        .subMap(previous, false, session.getMergedPosition(), true)
-                        .values()
-                        .stream()
-                        .flatMap(operation -> operation.getChanges().stream())
-                        .forEach(change -> netChanges.merge(change.key(), change.quantity(), Long::sum));
-            }
-            step.keys().forEach((key, state) -> {
-                long expected = state.hubCredits() + netChanges.getOrDefault(key, 0L);
+            List<TillOperation> merged = listMergedOperations(previous, step, history);
+            merged.stream()
+                    .flatMap(operation -> operation.getChanges().stream())
+                    .forEach(change -> netChanges.merge(change.key(), change.quantity(), Long::sum));
+            for (Key key : step.keys().keySet()) {
+                KeyState state = step.getState(key);
+                long expected = state.getHubCredits() + netChanges.getOrDefault(key, 0L);
                 P1.check(
                         state.balance() == expected,
-                        "%s should have the balance %d at index %d and positions %s: %s",
+                        "%s should have the balance %d at index %d, which merged %s: %s",
                         key,
                         expected,
                         step.ledgerIndex(),
-                        mergedPositions,
+                        merged,
                         state);
-            });
+                if (key.kind() == Key.Kind.ITEM) {
+                    stockRecords.computeIfAbsent(key, StockRecordModel::new).checkStep(previous, step, merged);
+                }
+            }
+            checkSpending(previous, step, merged);
+            previous = step;
+        }
+        stockRecords.values().forEach(StockRecordModel::checkLossesAreRemoved);
+    }
+
+    private static List<TillOperation> listMergedOperations(LedgerStep previous, LedgerStep step, History history) {
+        List<TillOperation> merged = new ArrayList<>();
+        for (SessionView session : step.sessions()) {
+            long start = previous.getSession(session.getStore()).getMergedPosition();
+            P1.check(start <= session.getMergedPosition(), "a merged position fell below %d: %s", start, session);
+            merged.addAll(history.getAccepted(session.getStore())
+                    .subMap(start, false, session.getMergedPosition(), true)
+                    .values());
+        }
+        return merged;
+    }
+
+    /**
+     * Checks that the operations of one report stayed within the slices that the shard had on record. Only a partitioned
+     * store may spend its standby part or its own credits, and it reports that in a new epoch.
+     */
+    private static void checkSpending(LedgerStep previous, LedgerStep step, List<TillOperation> merged) {
+        Map<Key, Long> spent = new HashMap<>();
+        Map<Key, Long> spentWhileLive = new HashMap<>();
+        for (TillOperation operation : merged) {
+            boolean isLive = !operation.isPartitioned()
+                    || previous.getSession(operation.store).getEpoch()
+                            == step.getSession(operation.store).getEpoch();
+            for (Key key : step.keys().keySet()) {
+                long debit = -operation.getNetChange(key);
+                if (key.kind() == Key.Kind.ITEM && debit != 0) {
+                    Slice slice = previous.getState(key).getSlice(operation.store);
+                    P2.check(
+                            spent.merge(key, debit, Long::sum) <= slice.held()
+                                    && spentWhileLive.merge(key, isLive ? Math.max(0, debit) : 0, Long::sum)
+                                            <= slice.exclusive(),
+                            "the report at index %d exceeds %s of %s with %s",
+                            step.ledgerIndex(),
+                            slice,
+                            key,
+                            operation);
+                }
+            }
         }
     }
 }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** One write that a till sent, what it means for the balances if accepted, and its outcome once the till knows it. */
@@ -14,6 +16,7 @@ public final class TillOperation {
         RETURN("/v1/returns"),
         DELIVERY("/v1/deliveries"),
         WRITE_OFF("/v1/write-offs"),
+        COUNT("/v1/counts"),
         ACCOUNT_SIGNUP("/v1/accounts"),
         GIFT_CARD_ISSUE("/v1/gift-cards"),
         SUPPLIER_CHARGE("/v1/supplier-charges");
@@ -28,12 +31,18 @@ public final class TillOperation {
     /** A signed change of a balance. */
     public record Change(Key key, long quantity) {}
 
+    public record Line(String sku, long quantity) {}
+
+    /** The till under which a store books a line of an earlier delivery, once it knows the line's item. */
+    public static final String PENDING_DELIVERY_TILL = "escrow:pending-delivery";
+
     public final int store;
     public final OperationKind type;
     public final String till;
     public final long sequence;
     public final Map<String, Object> body = new LinkedHashMap<>();
 
+    private final List<Line> lines = new ArrayList<>();
     private final List<Change> changes = new ArrayList<>();
 
     /** The sale that a void or a return names. */
@@ -60,25 +69,91 @@ public final class TillOperation {
         return identity;
     }
 
+    /** Returns a text that identifies this operation in the whole chain. */
+    public String getId() {
+        return store + "/" + till + "/" + sequence;
+    }
+
     public void addChange(Key key, long quantity) {
         changes.add(new Change(key, quantity));
+    }
+
+    public void addLine(String sku, long quantity) {
+        lines.add(new Line(sku, quantity));
+        body.put("lines", lines);
     }
 
     public void setOriginal(TillOperation sale) {
         original = sale;
     }
 
-    /** A void undoes its sale, if the till knows that the sale was accepted. */
+    /** A void undoes its sale, if the till knows that the sale was accepted, and leaves the units that the sale found. */
     public List<Change> getChanges() {
         if (type == OperationKind.VOID && original.isAccepted()) {
-            return original.changes.stream()
-                    .map(change -> new Change(change.key(), -change.quantity()))
-                    .toList();
+            return getRequestedChanges();
         }
         if (type == OperationKind.GIFT_CARD_ISSUE && isAccepted()) {
             return List.of(new Change(Key.ofGiftCard(getText("code")), (long) body.get("amount")));
         }
+        if (isAccepted() && response.has("found_lines")) {
+            return Stream.concat(changes.stream(), streamFoundChanges()).toList();
+        }
         return changes;
+    }
+
+    /** Returns the changes that the request asks for, whatever its outcome and that of its original. */
+    List<Change> getRequestedChanges() {
+        return type == OperationKind.VOID
+                ? original.changes.stream()
+                        .map(change -> new Change(change.key(), -change.quantity()))
+                        .toList()
+                : changes;
+    }
+
+    public long getNetChange(Key key) {
+        return sumChanges(getChanges().stream(), key);
+    }
+
+    /** Returns the units of {@code item} that this accepted operation booked as found. */
+    public long getFoundQuantity(Key item) {
+        return sumChanges(streamFoundChanges(), item);
+    }
+
+    /** Returns the stock that this operation counted, if it is a count of {@code item}. */
+    Optional<Long> findCount(Key item) {
+        return lines.stream()
+                .filter(line -> type == OperationKind.COUNT && line.sku().equals(item.name()))
+                .map(Line::quantity)
+                .findFirst();
+    }
+
+    /** Returns the most that this void adds to {@code key} through the finds of a sale whose outcome is unknown. */
+    long getMaxUnknownCredit(Key key) {
+        boolean mayUndoFind = type == OperationKind.VOID
+                && !isRefused()
+                && !original.hasOutcome()
+                && original.body.containsKey("goods_in_hand");
+        return mayUndoFind && key.kind() == Key.Kind.ITEM ? -original.getNetChange(key) : 0;
+    }
+
+    /** Returns whether this is a delivery of an item that its store did not know, and has not booked since. */
+    public boolean isPendingDelivery() {
+        return isAccepted() && !response.path("pending_lines").isEmpty() && !changes.isEmpty();
+    }
+
+    /** Moves the credit of this pending delivery to a new operation, which a hub lists as {@code listed}. */
+    TillOperation createBooking(JsonNode listed) {
+        TillOperation booking = new TillOperation(
+                store, type, PENDING_DELIVERY_TILL, listed.required("sequence").asLong());
+        booking.body.put("lines", lines);
+        booking.body.put("reason", body.get("reason"));
+        booking.changes.addAll(changes);
+        changes.clear();
+        return booking;
+    }
+
+    boolean isPartitioned() {
+        return getText("mode").equals("partitioned");
     }
 
     public boolean hasOutcome() {
@@ -100,6 +175,20 @@ public final class TillOperation {
     /** Returns a field of the response. */
     public String getText(String field) {
         return response.required(field).asString();
+    }
+
+    private Stream<Change> streamFoundChanges() {
+        return response.path("found_lines")
+                .valueStream()
+                .map(line -> new Change(
+                        Key.ofItem(line.required("sku").asString()),
+                        line.required("quantity").asLong()));
+    }
+
+    private static long sumChanges(Stream<Change> changes, Key key) {
+        return changes.filter(change -> change.key().equals(key))
+                .mapToLong(Change::quantity)
+                .sum();
     }
 
     @Override

@@ -1,0 +1,89 @@
+package com.valmere.escrow.simulation.model;
+
+import static com.valmere.escrow.simulation.model.Promise.CAUSE;
+
+import com.valmere.escrow.protocol.Skus;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Checks the {@code cause} of one operation's refusal against the states that the shards had while it was open. */
+final class RefusalModel {
+    private static final List<String> LIVE_CAUSES = List.of("exhausted", "borrow_timeout", "held_elsewhere");
+
+    private final TillOperation operation;
+    private final List<ShardModel> shards;
+
+    /** By shard: the earliest step on which the store can base its answer, because a sold-out marker is lifted with a delay. */
+    private final List<Integer> firstStepIndexes;
+
+    /** Must be called when {@code operation} is first sent. */
+    RefusalModel(TillOperation operation, List<ShardModel> shards) {
+        this.operation = operation;
+        this.shards = shards;
+        this.firstStepIndexes = shards.stream()
+                .map(shard -> shard.findLastSynchronizedStep(operation.store))
+                .toList();
+    }
+
+    void checkOutcome(History history) {
+        if (operation.isAccepted() || !operation.getText("code").startsWith("insufficient_")) {
+            return;
+        }
+        String cause = operation.response.path("cause").asString("");
+        checkMode(cause);
+        JsonNode shortLines = operation.response.path("short_lines");
+        CAUSE.check(
+                shortLines.isEmpty()
+                        || shortLines.get(0).path("cause").asString("").equals(cause),
+                "the cause is not that of the first short line: %s",
+                operation);
+        shortLines.forEach(line -> checkShortLine(
+                Key.ofItem(line.required("sku").asString()), line.path("cause").asString(""), history));
+    }
+
+    private void checkMode(String cause) {
+        CAUSE.check(
+                operation.isPartitioned() ? cause.equals("partitioned") : LIVE_CAUSES.contains(cause),
+                "the cause does not fit the store's mode: %s",
+                operation);
+    }
+
+    private void checkShortLine(Key item, String cause, History history) {
+        checkMode(cause);
+        int shardIndex = Skus.getShard(item.name(), shards.size()) - 1;
+        List<LedgerStep> allSteps = shards.get(shardIndex).getSteps();
+        List<LedgerStep> steps = allSteps.subList(firstStepIndexes.get(shardIndex), allSteps.size());
+        if (cause.equals("exhausted")) {
+            long minBalance = steps.stream()
+                    .mapToLong(step -> step.getState(item).balance())
+                    .min()
+                    .orElseThrow();
+            long demand = history.sumChanges(
+                    item, other -> other.equals(operation) || mayBeUnmerged(other, steps.getFirst()), -1);
+            CAUSE.check(
+                    minBalance < demand,
+                    "the chain had %d of %s for a demand of %d: %s",
+                    minBalance,
+                    item,
+                    demand,
+                    operation);
+        } else if (cause.equals("held_elsewhere")) {
+            CAUSE.check(
+                    steps.stream()
+                            .map(step -> step.getState(item))
+                            .anyMatch(state -> state.balance() > 0
+                                    && state.held()
+                                            > state.getSlice(operation.store).held()),
+                    "no other store held stock of %s: %s",
+                    item,
+                    operation);
+        }
+    }
+
+    private static boolean mayBeUnmerged(TillOperation operation, LedgerStep step) {
+        return !operation.hasOutcome()
+                || (operation.isAccepted()
+                        && operation.getPosition()
+                                > step.getSession(operation.store).getMergedPosition());
+    }
+}

@@ -1,0 +1,15 @@
+package com.valmere.escrow.simulation.model;
+
+import java.util.List;
+
+/** Receives the events of a run that no client sees. Each method throws {@link AssertionError} for a violated promise. */
+public interface RunObserver {
+    /** Returns every operation that a till has sent. */
+    List<TillOperation> getOperations();
+
+    /** Called for each replica of {@code shard}. {@code indexInBatch} orders the commands of one Raft entry. */
+    void recordLedgerStep(int shard, LedgerStep step, int indexInBatch);
+
+    /** Called when a request for {@code charge} reaches the supplier. */
+    void recordChargeAttempt(TillOperation charge);
+}
