@@ -25,5 +25,18 @@
       <artifactId>escrow-hub</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-cluster</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <!-- The simulated nodes would log every fault. -->
+        <exclusion>
+          <groupId>ch.qos.logback</groupId>
+          <artifactId>logback-classic</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

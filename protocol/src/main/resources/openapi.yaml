@@ -336,12 +336,90 @@ paths:
                 properties:
                   slice_digests: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/logs:
+    get:
+      tags: [store]
+      operationId: listLogs
+      summary: List this node's event logs, for `escrow store salvage`
+      description: Needs no quorum.
+      responses:
+        '200':
+          description: What this node holds.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, preserved_logs]
+                properties:
+                  position: {type: integer, format: int64, description: The end of the log named `current`.}
+                  preserved_logs: {type: array, items: {type: string}, description: The names of the forked logs.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/logs/{name}:
+    get:
+      tags: [store]
+      operationId: readLogPage
+      summary: Read the first page of an event log after a position, to post it to a hub
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - $ref: '#/components/parameters/StampPositions'
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log_id, page]
+                properties:
+                  log_id: {type: string, description: Names the log in a rebuild's `salvaged_logs`.}
+                  page: {type: [string, 'null'], description: Opaque. Null after the end of the log.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/log-summary:
+    get:
+      tags: [store]
+      operationId: getLogSummary
+      summary: Read the state of the store's log, which an audit and a salvage compare with the hubs'
+      parameters:
+        - $ref: '#/components/parameters/StampPositions'
+      responses:
+        '200':
+          description: The current state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, sessions, stamps]
+                properties:
+                  position: {type: integer, format: int64}
+                  start_position: {type: integer, format: int64, description: The earliest start of a report.}
+                  min_archived_position: {type: integer, format: int64, description: The earliest start of an upload.}
+                  has_connected: {type: boolean}
+                  is_superseded: {type: boolean, description: The store refuses every write.}
+                  is_sealed: {type: boolean, description: Its log is also complete.}
+                  is_diverged: {type: boolean, description: The hubs have events that its log lacks.}
+                  sessions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        epoch: {type: integer, format: int64}
+                        applied_directive: {type: integer, format: int64}
+                  stamps:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        position: {type: integer, format: int64}
+                        fingerprint: {type: integer, format: int64}
+                        recorded_at_ms: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/unmerged-operations:
     get:
       tags: [store]
       operationId: listUnmergedOperations
-      summary: List the operations of an old copy of a store that the hubs may lack
-      description: A page covers 100 positions, and may be empty. The list is empty unless the store is an old copy.
+      summary: List the operations at this node that the hubs may lack until a salvage
+      description: A page may be empty. The list is empty unless the store is an old copy, or this node has forked.
       parameters:
         - $ref: '#/components/parameters/After'
       responses:
@@ -1088,6 +1166,10 @@ paths:
       summary: Make a store stop recording, as the first step of `escrow store resync`
       description: Its tills get 503 until it is resynchronized or rebuilt.
       parameters:
+        - name: position
+          in: query
+          description: The store's position, which restored hubs may not know. With it, a repeat changes nothing.
+          schema: {type: integer, format: int64, minimum: 0}
         - $ref: '#/components/parameters/Store'
       responses:
         '200': {$ref: '#/components/responses/StoreProgress'}
@@ -1101,6 +1183,12 @@ paths:
         Needs the admin token and all three hubs. Safe to repeat until the new nodes connect. For a retired store, it
         only ends the history.
       parameters:
+        - name: salvaged_logs
+          in: query
+          description: >-
+            With `restart`, the `log_id` of each log whose pages were all posted, separated by commas. A store restarts
+            only if its log is archived or named here, and a node deletes each preserved log that is named here.
+          schema: {type: string}
         - name: resync
           in: query
           description: For a sealed store that still runs. `merge` merges its history, and `restart` lets it continue.
@@ -1119,6 +1207,70 @@ paths:
                   archived_position: {type: integer}
                   merged_position: {type: integer}
                   restart_position: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/salvage:
+    get:
+      tags: [hub]
+      operationId: getSalvageStatus
+      summary: Read what the hubs have of a store's log
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200':
+          description: The end of the history, and the session at each shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [archived_position, sessions, stamp_positions]
+                properties:
+                  archived_position: {type: integer, format: int64}
+                  last_operation_position: {type: integer, format: int64}
+                  last_operation_time_ms: {type: integer, format: int64}
+                  stamp_positions: {type: array, items: {type: integer, format: int64}}
+                  sessions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        epoch: {type: integer, format: int64}
+                        cursor: {type: integer, format: int64}
+                        cursor_fingerprint: {type: integer, format: int64}
+                        applied_directive: {type: integer, format: int64}
+                        last_directive: {type: integer, format: int64}
+                        is_retiring: {type: boolean}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      tags: [hub]
+      operationId: salvagePage
+      summary: Add to a store's history the operations of one log page that it lacks
+      description: >-
+        Needs the admin token and all three hubs. Post a log's pages in order, between two rebuilds with
+        `resync=merge`. Safe to repeat.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [page]
+              properties:
+                page: {type: string}
+      responses:
+        '200':
+          description: The history has the page's operations.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [salvaged_count, reused_identity_count, pruned_count, complete_through]
+                properties:
+                  salvaged_count: {type: integer, format: int64}
+                  reused_identity_count: {type: integer, format: int64}
+                  pruned_count: {type: integer, format: int64}
+                  complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:
     put:
@@ -1318,6 +1470,11 @@ components:
       description: A store's till token at that store. The admin token at a hub, or the read-only token for reads.
 
   parameters:
+    StampPositions:
+      name: stamp_positions
+      in: query
+      description: The `stamp_positions` of the hubs' salvage status, separated by commas.
+      schema: {type: string}
     Sku: {name: sku, in: path, required: true, schema: {$ref: '#/components/schemas/Sku'}}
     Store: {name: store, in: path, required: true, schema: {$ref: '#/components/schemas/Store'}}
     Till: {name: till, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 64}}

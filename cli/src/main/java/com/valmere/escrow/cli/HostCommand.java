@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
             HostCommand.Export.class,
             HostCommand.Format.class,
             HostCommand.Trust.class,
+            HostCommand.Promote.class,
             HostCommand.Start.class,
             HostCommand.Wait.class,
             HostCommand.Stop.class
@@ -158,8 +159,8 @@ final class HostCommand {
             name = "trust",
             description = {
                 "Lets stopped nodes vote with data directories that are copies.",
-                "Use it only after all three nodes of a group were moved or restored. What the group acknowledged after"
-                        + " the copy was made is lost. One restored node needs no command: it catches up by itself."
+                "Use it only after all three nodes of a group were moved or restored. If the copy is old, run"
+                        + " 'escrow store salvage' afterwards. One restored node needs no command: it catches up by itself."
             },
             footer = "  escrow host trust --dir /var/lib/escrow --host node1 --node hub-1-1,hub-1-2")
     static final class Trust extends HostSubcommand {
@@ -167,6 +168,29 @@ final class HostCommand {
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             openProcesses().trustNodes(nodes);
             printResult("May vote", nodes);
+        }
+    }
+
+    @Command(
+            name = "promote",
+            description = {
+                "Makes a stopped node the source of its store or shard, after the other two nodes have lost their disks.",
+                "Then start all three, the other two with empty data directories, and run 'escrow store salvage'."
+            },
+            footer = "  escrow host promote --dir /var/lib/escrow --host s4a --node store-4-1")
+    static final class Promote extends HostSubcommand {
+        @Override
+        void handleNodes(List<NodePlacement> nodes) throws IOException {
+            if (nodes.stream()
+                            .map(node -> node.id().getGroupMembers())
+                            .distinct()
+                            .count()
+                    < nodes.size()) {
+                throw createUsageError(
+                        "A store or a shard can have only one source. Name the surviving node with --node.");
+            }
+            openProcesses().promoteNodes(nodes);
+            printResult("Promoted", nodes);
         }
     }
 

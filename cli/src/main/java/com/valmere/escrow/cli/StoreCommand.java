@@ -21,10 +21,11 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "store",
-        description = "Opens, closes, rebuilds and resynchronizes stores.",
+        description = "Opens, closes, salvages, rebuilds and resynchronizes stores.",
         subcommands = {
             StoreCommand.Add.class,
             StoreCommand.Retire.class,
+            StoreSalvageCommand.class,
             StoreRebuildCommand.class,
             StoreResyncCommand.class
         },
@@ -145,6 +146,9 @@ final class StoreCommand {
         @Mixin
         private DirectoryOption directory;
 
+        @Mixin
+        private SalvageSources sources;
+
         @Option(
                 names = "--store",
                 paramLabel = "N",
@@ -173,6 +177,9 @@ final class StoreCommand {
 
         @Override
         void execute() throws IOException {
+            if (sources.hasNamedDirectories() && !isLost) {
+                throw createUsageError("--from needs --lost.");
+            }
             try (DeploymentClient client = directory.openClient()) {
                 HubClient hubs = client.createHubClient();
                 // After an earlier run, only the hubs know the store.
@@ -192,7 +199,8 @@ final class StoreCommand {
                 removeNodes(client.getDeployment());
                 getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
                 if (isLost) {
-                    endHistory(hubs);
+                    StoreRebuildCommand.endHistories(client, directory, sources, List.of(store), getOutput());
+                    StoreRebuildCommand.bookGaps(client, getOutput());
                 } else if (isForced) {
                     getOutput()
                             .println(
@@ -200,11 +208,6 @@ final class StoreCommand {
                                             + " command with --lost.");
                 }
             }
-        }
-
-        private void endHistory(HubClient hubs) {
-            getOutput().println(StoreRebuildCommand.describeHistory(hubs.rebuildStore(store)));
-            StoreRebuildCommand.bookGaps(hubs, getOutput());
         }
 
         private void removeNodes(Deployment deployment) throws IOException {

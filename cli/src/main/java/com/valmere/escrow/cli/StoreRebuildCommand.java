@@ -2,19 +2,23 @@ package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.audit.Audit;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.process.NodeProcesses;
+import com.valmere.escrow.cluster.restore.DeploymentAccess;
+import com.valmere.escrow.cluster.restore.Salvage;
+import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,13 +27,18 @@ import picocli.CommandLine.Option;
         name = "rebuild",
         description = {
             "Rebuilds a store that lost all three disks, from the hubs. All three hubs must run.",
-            "What the store had not sent to a hub is lost, and GET /v1/discrepancies lists the gap. If even one disk"
-                    + " survived, recover from that disk instead."
+            "What is neither at a hub nor in a directory of --from is lost, and GET /v1/discrepancies lists the gap. If one"
+                    + " node can still run, use 'escrow host promote' instead."
         },
         footer = "  escrow store rebuild --dir /tmp/chain --store 4")
 final class StoreRebuildCommand extends BaseCommand {
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(1);
+
     @Mixin
     private DirectoryOption directory;
+
+    @Mixin
+    private SalvageSources sources;
 
     @Option(
             names = {"--store", "--stores"},
@@ -40,7 +49,8 @@ final class StoreRebuildCommand extends BaseCommand {
 
     @Option(
             names = "--discard-data",
-            description = "In a local cluster, rename the store's data directories if they are not empty.")
+            description =
+                    "In a local cluster, salvage and then rename the store's data directories if they are not empty.")
     private boolean discardsData;
 
     @Override
@@ -53,15 +63,13 @@ final class StoreRebuildCommand extends BaseCommand {
                 requireEmptyDirectories(nodes);
                 cluster.killNodes(nodes.stream().map(NodePlacement::id).toList());
             }
-            HubClient hubs = client.createHubClient();
-            // No store starts before all are merged, because one's credits may cover another's debits.
-            stores.stores().forEach(store -> getOutput().println(describeHistory(hubs.rebuildStore(store))));
+            endHistories(client, directory, sources, stores.stores(), getOutput());
             if (cluster != null) {
                 startNewNodes(cluster, nodes);
             } else {
                 getOutput().println("Now run 'escrow host format' on the stores' hosts, and start their nodes.");
             }
-            bookGaps(hubs, getOutput());
+            bookGaps(client, getOutput());
         }
     }
 
@@ -70,9 +78,13 @@ final class StoreRebuildCommand extends BaseCommand {
                 .filter(node -> stores.stores().contains(node.id().group()))
                 .toList();
         for (NodePlacement node : nodes) {
-            if (client.probeNode(node, "/readyz").isPresent()) {
+            if (client.probeNode(node, "/readyz").isPresent()
+                    || client.probeNode(node, "/v1/logs")
+                            .filter(logs ->
+                                    logs.parseJson().required("position").asLong() > 0)
+                            .isPresent()) {
                 throw new CommandException(node.id() + " is running with intact data, so its store is not lost."
-                        + " To abandon that data, stop the store's nodes first.");
+                        + " See 'escrow store salvage', or stop the store's nodes first.");
             }
         }
         return nodes;
@@ -81,9 +93,9 @@ final class StoreRebuildCommand extends BaseCommand {
     private void requireEmptyDirectories(List<NodePlacement> nodes) throws IOException {
         for (NodePlacement node : nodes) {
             Path dataDirectory = directory.getDirectory().getDataDirectory(node);
-            if (!discardsData && hasFiles(dataDirectory)) {
+            if (!discardsData && SalvageSources.hasFiles(dataDirectory)) {
                 throw new CommandException(dataDirectory + " is not empty, and may hold sales that no hub has."
-                        + " Add --discard-data to rebuild the store without it.");
+                        + " Add --discard-data to salvage those, and then rename it.");
             }
         }
     }
@@ -91,10 +103,12 @@ final class StoreRebuildCommand extends BaseCommand {
     private void startNewNodes(LocalCluster cluster, List<NodePlacement> nodes) throws IOException {
         for (NodePlacement node : nodes) {
             Path dataDirectory = cluster.getDirectory().getDataDirectory(node);
-            if (hasFiles(dataDirectory)) {
+            if (SalvageSources.hasFiles(dataDirectory)) {
                 Files.move(
                         dataDirectory,
-                        Path.of(dataDirectory + ".discarded-" + Instant.now().toEpochMilli()));
+                        Path.of(dataDirectory
+                                + SalvageSources.DISCARDED_INFIX
+                                + Instant.now().toEpochMilli()));
             }
         }
         new NodeProcesses(cluster.getDirectory()).formatNodes(nodes);
@@ -109,24 +123,33 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
-    static void bookGaps(HubClient hubs, PrintWriter output) {
-        if (!Audit.bookGaps(hubs)) {
+    static void bookGaps(DeploymentClient client, PrintWriter output) {
+        if (!Audit.bookGaps(client.createHubClient())) {
             output.println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
         }
     }
 
-    static String describeHistory(HubClient.RebuiltStore rebuilt) {
-        return "The hubs have the history of store %d through position %d, and its balances through %d."
-                        .formatted(rebuilt.store(), rebuilt.archivedPosition(), rebuilt.mergedPosition())
-                + " Later sales are lost, so count its stock.";
+    /** Salvages what is left of {@code stores}, whose nodes do not run, and ends their histories. */
+    static void endHistories(
+            DeploymentClient client,
+            DirectoryOption directory,
+            SalvageSources sources,
+            Collection<Integer> stores,
+            PrintWriter output)
+            throws IOException {
+        try (StoppedDirectories stopped =
+                new StoppedDirectories(client.getDeployment().settings().shardCount())) {
+            sources.addNamedDirectories(stopped);
+            SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
+            new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println)
+                    .rebuildStores(stores, stopped.getLogs())
+                    .forEach(rebuilt -> output.println(describeHistory(rebuilt)));
+        }
     }
 
-    private static boolean hasFiles(Path dataDirectory) throws IOException {
-        if (!Files.isDirectory(dataDirectory)) {
-            return false;
-        }
-        try (Stream<Path> entries = Files.list(dataDirectory)) {
-            return entries.findAny().isPresent();
-        }
+    private static String describeHistory(RebuiltStore rebuilt) {
+        return "The hubs have the history of store %d through position %d, and its balances through %d."
+                        .formatted(rebuilt.store(), rebuilt.archivedPosition(), rebuilt.mergedPosition())
+                + " Count its stock, and if one of its disks is found, give it to 'escrow store salvage --from'.";
     }
 }

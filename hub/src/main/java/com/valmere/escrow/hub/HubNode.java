@@ -57,7 +57,7 @@ public final class HubNode implements Node {
                 new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
-        this.archive = ArchiveService.start(context, router, ledger::captureLedger);
+        this.archive = ArchiveService.start(context, router, ledger);
 
         Gateway.start(context, leaders, router);
         LinkChecks.serveRequests(context, replica);

@@ -16,6 +16,23 @@ public record RecordedOperation(
         TillRequest request,
         Operation.@Nullable Sale voidedSale,
         List<Line> foundLines) {
+    /** Returns the lines of the operation, or of the sale that it voids. */
+    public List<Line> getLines() {
+        return switch (request.operation()) {
+            case Operation.Sale sale -> sale.lines();
+            case Operation.VoidSale _ -> voidedSale == null ? List.of() : voidedSale.lines();
+            case Operation.Return saleReturn -> saleReturn.lines();
+            case Operation.Delivery delivery -> delivery.lines();
+            case Operation.WriteOff writeOff -> writeOff.lines();
+            case Operation.Count count -> count.lines();
+            case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> List.of();
+        };
+    }
+
+    public RecordedOperation withPosition(long newPosition) {
+        return new RecordedOperation(newPosition, recordedAtMs, mode, request, voidedSale, foundLines);
+    }
+
     public RecordedOperation(
             long position, long recordedAtMs, Mode mode, TillRequest request, Operation.@Nullable Sale voidedSale) {
         this(position, recordedAtMs, mode, request, voidedSale, List.of());

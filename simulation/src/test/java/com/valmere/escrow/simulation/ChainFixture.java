@@ -117,6 +117,15 @@ abstract class ChainFixture {
                 .addFilter((sender, _, channel, _) -> sender.role() == NodeId.Role.HUB || channel != Channel.ARCHIVE);
     }
 
+    /** Returns once store 1 is partitioned, although its history still reaches the archive. */
+    SimulatedNetwork.Cut blockReports() {
+        SimulatedNetwork.Cut filter = simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
+        simulator.runFor(SETTLE_TIME_MS);
+        return filter;
+    }
+
     static boolean isStore(NodeId node, int store) {
         return node.role() == NodeId.Role.STORE && node.group() == store;
     }

@@ -2,7 +2,6 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -180,11 +179,11 @@ class RebuildTest extends ChainFixture {
 
         assertThat(sendSaleOnce().status()).isEqualTo(503);
         assertThat(getSold()).isEqualTo(1);
-        assertThat(listUnmergedQuantities()).containsExactly("10");
+        assertThat(listUnmergedQuantities()).containsExactly("10", "100");
         rebuildStores(List.of(1), () -> {});
         sellItems(1, 1);
         simulator.runFor(3_000);
-        assertThat(getSold()).isEqualTo(102);
+        assertThat(getSold()).isEqualTo(2);
         assertThat(listDiscrepancies())
                 .map(entry -> entry.get("kind").asString())
                 .containsExactly("unmerged_operations", "history_gap");
@@ -330,15 +329,6 @@ class RebuildTest extends ChainFixture {
             host.crash();
             host.wipeDisk();
         });
-    }
-
-    /** Returns once store 1 is partitioned, although its history still reaches the archive. */
-    private SimulatedNetwork.Cut blockReports() {
-        SimulatedNetwork.Cut filter = simulator
-                .getNetwork()
-                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
-        simulator.runFor(SETTLE_TIME_MS);
-        return filter;
     }
 
     private long getSold() {

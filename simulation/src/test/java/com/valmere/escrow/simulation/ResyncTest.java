@@ -71,7 +71,7 @@ class ResyncTest extends ChainFixture {
         restartStore(3);
 
         assertThat(statusByTill.values()).hasSize(saleCount).containsOnly(201);
-        assertThat(client.awaitAnswer(oldSale).status()).isEqualTo(410);
+        assertThat(client.awaitAnswer(oldSale).status()).isEqualTo(201);
         assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(5_001 + saleCount);
         assertThat(callHub("GET", "/v1/external-actions", null).findValuesAsString("state"))
                 .containsExactly("done");

@@ -1,13 +1,11 @@
 package com.valmere.escrow.store;
 
-import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.store.history.HistorySource;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreStateMachine;
-import com.valmere.escrow.store.wire.Outcome;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +42,7 @@ final class LogHistory implements HistorySource {
             throw new IllegalStateException("getLastPosition must be called before readOperations");
         }
         current.scanRecords(afterPosition, lastPosition, record -> {
-            Outcome outcome = record.getOutcome();
-            if (record.hasOutcome() && !outcome.hasRefusal()) {
-                consumer.accept(new RecordedOperation(
-                        record.getPosition(),
-                        outcome.getRecordedAtMs(),
-                        ModeCodec.decodeMode(outcome.getMode()),
-                        RequestCodec.decodeRequest(outcome.getRequest()),
-                        outcome.hasVoidedSale() ? RequestCodec.decodeSale(outcome.getVoidedSale()) : null,
-                        RequestCodec.decodeFoundLines(outcome)));
-            }
+            RequestCodec.decodeAccepted(record).ifPresent(consumer);
             return true;
         });
     }

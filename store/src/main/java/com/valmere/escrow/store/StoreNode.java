@@ -29,6 +29,8 @@ import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.link.UplinkMonitor;
 import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.salvage.PreservedLogs;
+import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.SliceDigests;
 import com.valmere.escrow.store.state.StoreState;
@@ -53,6 +55,7 @@ public final class StoreNode implements Node {
     private final StoreMetrics metrics;
     private final AttemptParser parser;
     private final StoreApi api;
+    private final PreservedLogs preservedLogs;
     private @Nullable Leader leader;
 
     private StoreNode(
@@ -74,8 +77,13 @@ public final class StoreNode implements Node {
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()));
         this.uplinkMonitor = new UplinkMonitor(context, replica, linkResources.gateways());
         this.uploader = new HistoryUploader(
-                context, new LogHistory(stateMachine), linkResources.gateways()::getGateway, this::handleArchived);
+                context,
+                new LogHistory(stateMachine),
+                linkResources.gateways()::getGateway,
+                end -> leader != null && leader.getLink().getCursorVerifier().verifyHistoryEnd(end),
+                this::handleArchived);
         this.metrics = new StoreMetrics(context.metrics());
+        this.preservedLogs = new PreservedLogs(context, settings.log());
         this.parser = new AttemptParser(hasher);
         this.api = new StoreApi(context, replica, stateMachine, linkResources.leases(), parser);
     }
@@ -133,7 +141,7 @@ public final class StoreNode implements Node {
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
         new CatalogEndpoint(stateMachine).registerRoutes(routes);
-        new UnmergedOperationsEndpoint(context.id().group(), replica, stateMachine).registerRoutes(routes);
+        new SalvageEndpoints(context, replica, stateMachine, preservedLogs).registerRoutes(routes);
         routes.add(
                 "GET",
                 "/v1/slice-digests",
@@ -186,6 +194,7 @@ public final class StoreNode implements Node {
         }
         if (stateMachine.hasState()) {
             linkResources.directory().discardIfOlderThan(getState().getSeed());
+            preservedLogs.deleteSalvagedLogs(getState().getSeed());
             linkResources.summarizer().discardSummaries();
             uploader.getBlocks().discardAllBlocks();
         }

@@ -16,12 +16,9 @@ import tools.jackson.databind.JsonNode;
 public record HubClient(ApiClient api) {
     private static final int PAGE_SIZE = 1_000;
     private static final Duration PROPAGATION_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration SESSION_EXPIRY_TIMEOUT = Duration.ofSeconds(20);
 
     /** An allocation pass, its recalls, the pass after their releases, and its grants. */
     public static final int REALLOCATION_STEP_COUNT = 4;
-
-    public record RebuiltStore(int store, long archivedPosition, long mergedPosition, long restartPosition) {}
 
     public record Account(String account, long balance, long debt) {}
 
@@ -122,30 +119,6 @@ public record HubClient(ApiClient api) {
                 .requireSuccess()
                 .path("is_retired")
                 .asBoolean();
-    }
-
-    /** Prepares the hubs for new nodes of {@code store}, once they have noticed that the old ones are gone. */
-    public RebuiltStore rebuildStore(int store) {
-        return postRebuild("/v1/stores/" + store + "/rebuild");
-    }
-
-    /** Makes a running store stop recording, until it is resynchronized or rebuilt. */
-    public void fenceStore(int store) {
-        api.sendRequest("POST", "/v1/stores/" + store + "/fence", Map.of()).requireSuccess();
-    }
-
-    /** Runs the {@code step} "merge" or "restart" for a store that is sealed. */
-    public void resyncStore(int store, String step) {
-        postRebuild("/v1/stores/" + store + "/rebuild?resync=" + step);
-    }
-
-    private RebuiltStore postRebuild(String path) {
-        ApiResponse[] response = new ApiResponse[1];
-        Polling.waitUntil(SESSION_EXPIRY_TIMEOUT, () -> {
-            response[0] = api.sendRequest("POST", path, Map.of());
-            return response[0].status() != 409;
-        });
-        return Json.MAPPER.treeToValue(response[0].requireSuccess(), RebuiltStore.class);
     }
 
     private int countLaggingStores() {

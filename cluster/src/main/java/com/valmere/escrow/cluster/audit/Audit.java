@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.audit;
 
+import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.cluster.Polling;
 import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.DeploymentClient;
@@ -22,16 +23,18 @@ public final class Audit {
     private static final int RETRY_DELAY_MS = 1_500;
 
     private final ApiClient hubs;
+    private final @Nullable DeploymentClient deployment;
     private final @Nullable SliceComparison slices;
 
-    private Audit(HubClient hubs, @Nullable SliceComparison slices) {
+    private Audit(HubClient hubs, @Nullable DeploymentClient deployment) {
         this.hubs = hubs.api();
-        this.slices = slices;
+        this.deployment = deployment;
+        this.slices = deployment == null ? null : new SliceComparison(deployment);
     }
 
     /** Audits hubs and stores. No new attempt at what is unsettled starts after {@code timeout}. */
     public static AuditReport auditChain(DeploymentClient deployment, Duration timeout) {
-        return new Audit(deployment.createHubClient(), new SliceComparison(deployment)).runAttempts(timeout);
+        return new Audit(deployment.createHubClient(), deployment).runAttempts(timeout);
     }
 
     public static AuditReport auditHubs(HubClient hubs, Duration timeout) {
@@ -106,6 +109,14 @@ public final class Audit {
         }
         if (slices != null) {
             differences.addAll(slices.compareStores(hubAudits));
+        }
+        try {
+            differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
+            if (deployment != null) {
+                differences.addAll(SalvageChecks.checkStores(deployment, DEFAULT_TIMEOUT));
+            }
+        } catch (CommandException e) {
+            unverified.add("the stores' logs: " + e.getMessage());
         }
         Verdict verdict = unverified.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE;
         return new AuditReport(

@@ -5,6 +5,7 @@ import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.IOException;
@@ -14,6 +15,10 @@ import java.util.stream.Stream;
 
 /** An operator's changes to the data directory of a stopped node. They run on the node's own host. */
 public final class DataDirectories {
+    private interface DiskSealer {
+        void sealDisk(Disk disk, NodeId id) throws IOException;
+    }
+
     private DataDirectories() {}
 
     /** Makes a node that has never run a founding member of its group. Fails unless its data directory is empty. */
@@ -33,6 +38,15 @@ public final class DataDirectories {
 
     /** Lets a node vote with a copied or restored data directory: see {@link RaftReplicaFactory#trustDisk}. */
     public static void trustDirectory(Path configFile) throws IOException {
+        sealDirectory(configFile, RaftReplicaFactory::trustDisk);
+    }
+
+    /** Lets a node's peers refill from its data directory alone: see {@link RaftReplicaFactory#promoteDisk}. */
+    public static void promoteDirectory(Path configFile) throws IOException {
+        sealDirectory(configFile, RaftReplicaFactory::promoteDisk);
+    }
+
+    private static void sealDirectory(Path configFile, DiskSealer sealer) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
         try (var _ = new DataDirectoryLock(directory)) {
@@ -47,7 +61,7 @@ public final class DataDirectories {
                 DirectoryReplica.deleteFiles(disk, config.settings().shardCount());
                 RestoreMarker.write(disk, System.currentTimeMillis());
             }
-            RaftReplicaFactory.trustDisk(disk, config.id());
+            sealer.sealDisk(disk, config.id());
         }
     }
 }

@@ -60,6 +60,13 @@ public final class NodeProcesses {
         }
     }
 
+    /** Makes each of the stopped {@code nodes} the source of its group. */
+    public void promoteNodes(List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            DataDirectories.promoteDirectory(directory.getConfigFile(node.id()));
+        }
+    }
+
     /** Starts those of {@code nodes} that do not run, and returns once they serve HTTP, with or without a quorum. */
     public void startNodes(List<NodePlacement> nodes) throws IOException {
         List<ProcessSpec> specs = createSpecs(nodes.stream().sorted(START_ORDER).toList());

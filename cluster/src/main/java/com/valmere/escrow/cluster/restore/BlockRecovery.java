@@ -23,12 +23,14 @@ public record BlockRecovery(DeploymentClient client) {
                 .filter(stores::contains)
                 .toList();
         List<String> skus =
-                ParallelTasks.mapAll(replayingStores, StoreResync.PARALLEL_STORE_COUNT, this::listBlockedSkus).stream()
+                ParallelTasks.mapAll(replayingStores, DeploymentAccess.PARALLEL_STORE_COUNT, this::listBlockedSkus)
+                        .stream()
                         .flatMap(List::stream)
                         .distinct()
                         .filter(sku -> !hubs.getItem(sku).blocked())
                         .toList();
-        ParallelTasks.runAll(skus, StoreResync.PARALLEL_STORE_COUNT, sku -> hubs.putItem(sku, Map.of("blocked", true)));
+        ParallelTasks.runAll(
+                skus, DeploymentAccess.PARALLEL_STORE_COUNT, sku -> hubs.putItem(sku, Map.of("blocked", true)));
         return skus;
     }
 

@@ -50,7 +50,7 @@ public final class CatalogRecovery {
         String path = "/v1/catalog?shard=" + shard + "&after=" + hubSkus.size();
         List<JsonNode> tails = ParallelTasks.mapAll(
                 stores,
-                StoreResync.PARALLEL_STORE_COUNT,
+                DeploymentAccess.PARALLEL_STORE_COUNT,
                 store -> client.createStoreClient(store).getJson(path));
         List<String> skus = new ArrayList<>(hubSkus);
         for (JsonNode tail : tails) {

@@ -16,6 +16,7 @@ import com.valmere.escrow.hub.wire.StoreSliceView;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.json.Field;
+import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, opens and retires stores. A store has one session per shard, and is shown as the worst of them. */
 final class StoreEndpoints {
+    private static final long MAX_POSITION = 1L << 53;
+
     record Store(
             int store,
             String mode,
@@ -195,15 +198,20 @@ final class StoreEndpoints {
                 .thenApply(store -> HttpResponse.ofJson(store.isRetired() ? 200 : 202, store));
     }
 
-    /** The archive shows a rebuild that a restored ledger has forgotten, and with it the store's range of epochs. */
+    /**
+     * A restored ledger may have forgotten a rebuild. The store's {@code position} shows its range of epochs, and makes a
+     * repeated fence change nothing. Without it, only the archive can show that range.
+     */
     private CompletableFuture<HttpResponse> fenceStore(HttpRequest request) {
         QueryParameters.checkEmptyBody(request);
+        long position = request.getIntegerParameter("position", 0, MAX_POSITION, -1);
         return readStore(request)
                 .thenCompose(store -> {
-                    SessionEpoch.Builder fence = SessionEpoch.newBuilder()
-                            .setStore(store.store())
-                            .setEpoch(Generations.createNextSeed(store.archivedPosition(), store.epoch())
-                                    .getEpoch());
+                    StoreSeed.Builder next = position < 0
+                            ? Generations.createNextSeed(store.archivedPosition(), store.epoch())
+                            : Generations.createNextSeed(position, store.epoch() - 1);
+                    SessionEpoch.Builder fence =
+                            SessionEpoch.newBuilder().setStore(store.store()).setEpoch(next.getEpoch());
                     return shards.submitAll(LedgerCommand.newBuilder().setFenceStore(fence));
                 })
                 .thenCompose(_ -> readStore(request))

@@ -14,13 +14,13 @@ import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
 import com.valmere.escrow.hub.archive.query.HistoryReader;
 import com.valmere.escrow.hub.archive.query.SkuCache;
-import com.valmere.escrow.hub.archive.rebuild.StoreRebuilder;
+import com.valmere.escrow.hub.archive.rebuild.RecoveryService;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
 import com.valmere.escrow.hub.archive.transfer.Scrubber;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
 import com.valmere.escrow.hub.feed.FeedEndpoint;
-import com.valmere.escrow.hub.ledger.LedgerView;
+import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.runtime.Channel;
@@ -33,7 +33,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * One hub node's part of the archive: the history of the stores whose home shard is the node's, and the history API
@@ -50,13 +49,12 @@ public final class ArchiveService {
     private final ExcessReturnFinder excessReturns;
     private final ReversalScanner reversals;
     private final DiscrepancyEndpoint discrepancyEndpoint;
-    private final StoreRebuilder rebuilder;
+    private final RecoveryService recovery;
 
-    private ArchiveService(NodeContext context, LedgerClient ledger, Supplier<LedgerView> ledgerCapture)
-            throws IOException {
+    private ArchiveService(NodeContext context, LedgerClient ledger, Ledger ownReplica) throws IOException {
         storage = new ArchiveStorage(context);
         SourceDirectory sources = new SourceDirectory();
-        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources);
+        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ownReplica::acceptsHistory);
         new Scrubber(context, storage, sources, replicator.getDownloader()).start();
 
         Rpc<HistoryRequest, HistoryResponse> rpc =
@@ -66,9 +64,10 @@ public final class ArchiveService {
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
         feedReader = new FeedReader(context.loop(), storage, skus);
         feedEndpoint = new FeedEndpoint(context, ledger, client);
-        auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledgerCapture, storage, client));
+        auditWorker = new AuditWorker(
+                new AuditSession.Resources(context, ledger, ownReplica::captureLedger, storage, client));
         auditEndpoint = new AuditEndpoint(context, client, skus);
-        rebuilder = new StoreRebuilder(context, ledger, storage, client);
+        recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
         MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
@@ -82,11 +81,11 @@ public final class ArchiveService {
     /**
      * Recovers the archive from the node's disk before it returns.
      *
-     * @param ledgerCapture freezes this node's own ledger replica, for an audit
+     * @param ownReplica this node's replica of its ledger shard
      */
-    public static ArchiveService start(NodeContext context, LedgerClient ledger, Supplier<LedgerView> ledgerCapture) {
+    public static ArchiveService start(NodeContext context, LedgerClient ledger, Ledger ownReplica) {
         try {
-            return new ArchiveService(context, ledger, ledgerCapture);
+            return new ArchiveService(context, ledger, ownReplica);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }
@@ -94,6 +93,7 @@ public final class ArchiveService {
 
     public void registerRoutes(Routes routes) {
         new HistoryEndpoints(client).registerRoutes(routes);
+        recovery.registerRoutes(routes);
         feedEndpoint.registerRoutes(routes);
         auditEndpoint.registerRoutes(routes);
         discrepancyEndpoint.registerRoutes(routes);
@@ -113,10 +113,12 @@ public final class ArchiveService {
             case GET_POSITIONS ->
                 CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
-            case REBUILD_STORE ->
-                rebuilder
-                        .rebuildStore(request.getRebuildStore(), request.getRebuildTarget())
-                        .thenApply(response::setRendered);
+            case REBUILD_STORE -> recovery.rebuildStore(request).thenApply(response::setRendered);
+            case GET_SALVAGE_STATUS ->
+                recovery.getStatus(request.getGetSalvageStatus()).thenApply(response::setRendered);
+            case SALVAGE_PAGE -> recovery.salvagePage(request).thenApply(response::setRendered);
+            case GET_CLOSED_POSITION ->
+                recovery.getClosedPosition(request.getGetClosedPosition()).thenApply(response::setClosedPosition);
             case ADD_REVERSALS ->
                 excessReturns
                         .addReversals(request.getAddReversals().getReversalsList())

@@ -52,12 +52,17 @@ final class Divergences {
 
     void recordDivergence(Report report) {
         if (hasNewDivergence(report)) {
-            putRecord(StoreDivergence.newBuilder()
-                    .setStore(report.getStore())
-                    .setRange(report.getDivergence())
-                    .setRecordedAtMs(clock.getWallTimeMs())
-                    .build());
+            putRecord(createRecord(report.getStore(), report.getDivergence()).build());
         }
+    }
+
+    /** Keeps the record, because the old copy reports its range until it restarts. */
+    void markSalvaged(int store, Divergence range) {
+        putRecord(createRecord(store, range).setIsSalvaged(true).build());
+    }
+
+    private StoreDivergence.Builder createRecord(int store, Divergence range) {
+        return StoreDivergence.newBuilder().setStore(store).setRange(range).setRecordedAtMs(clock.getWallTimeMs());
     }
 
     private void putRecord(StoreDivergence record) {

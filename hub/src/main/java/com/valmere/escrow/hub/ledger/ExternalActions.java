@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,17 +24,25 @@ final class ExternalActions {
     private final Sessions sessions;
     private final Restores restores;
     private final LedgerClock clock;
+    private final Settings settings;
     private final RecordList<ExternalAction> actions;
-    private final RecordTable<Tick> chargedPositions;
+    private final RecordTable<Tick> knownCharges;
     private final OpenActions openActions;
 
-    ExternalActions(RecordFile file, RecordIds ids, Sessions sessions, Restores restores, LedgerClock clock) {
+    ExternalActions(
+            RecordFile file,
+            RecordIds ids,
+            Sessions sessions,
+            Restores restores,
+            LedgerClock clock,
+            Settings settings) {
+        this.settings = settings;
         this.restores = restores;
         this.sessions = sessions;
         this.ids = ids;
         this.clock = clock;
         this.actions = new RecordList<>(file, "actions", ExternalAction.parser());
-        this.chargedPositions = new RecordTable<>(file, "charges", Tick.parser());
+        this.knownCharges = new RecordTable<>(file, "charges", Tick.parser());
         this.openActions = new OpenActions(actions, ids, this::reviseBackedUpAction);
     }
 
@@ -45,9 +54,21 @@ final class ExternalActions {
         return ids.getId(actions.getSize());
     }
 
-    /** Returns whether {@code store} has handed over its supplier charge at {@code position}. */
-    boolean hasCharge(int store, long position) {
-        return chargedPositions.find(store + "/" + position) != null;
+    /** Ignores a charge that {@code store} has handed over before, at any position and from any copy of its log. */
+    void addChargeOnce(int store, SupplierCharge charge) {
+        String key = settings.isVersion1()
+                ? store + "/" + charge.getPosition()
+                : store + "\n" + charge.getTill() + "\n" + charge.getSequence() + "\n" + charge.getSupplier() + "\n"
+                        + charge.getAmount();
+        if (settings.isVersion1() || knownCharges.find(key) == null) {
+            addAction(ExternalAction.newBuilder().setStore(store).setSupplierCharge(charge));
+            knownCharges.put(key, Tick.getDefaultInstance());
+        }
+    }
+
+    /** Version 1 remembered a charge by its position. */
+    boolean hasVersion1Charge(int store, long position) {
+        return knownCharges.find(store + "/" + position) != null;
     }
 
     @Nullable
@@ -95,10 +116,6 @@ final class ExternalActions {
         openActions.addAction(action, actions.getSize());
         actions.add(action);
         chargeStore(action, 1);
-        if (action.hasSupplierCharge()) {
-            chargedPositions.put(
-                    action.getStore() + "/" + action.getSupplierCharge().getPosition(), Tick.getDefaultInstance());
-        }
     }
 
     CommandResult.Builder updateAction(UpdateAction update) {

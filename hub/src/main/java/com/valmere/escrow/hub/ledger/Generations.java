@@ -19,6 +19,15 @@ public final class Generations {
                 .setEpoch(generation * EPOCHS_PER_GENERATION);
     }
 
+    /** Returns whether {@code epoch} is one that a fence or a seed has set, and in which no store has connected. */
+    public static boolean isFencedEpoch(long epoch) {
+        return epoch > 0 && epoch % EPOCHS_PER_GENERATION == 0;
+    }
+
+    public static boolean isSameGeneration(long position, long otherPosition) {
+        return getGeneration(position) == getGeneration(otherPosition);
+    }
+
     public static long getGeneration(long position) {
         return position / POSITIONS_PER_GENERATION;
     }

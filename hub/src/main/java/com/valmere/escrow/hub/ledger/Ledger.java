@@ -107,7 +107,8 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setMergedPosition(session.getMergedPosition())
                 .setLedgerIndex(getAppliedIndex());
         if (!shard.settings.isVersion1()) {
-            reply.setFormatVersion(FormatVersion.CURRENT);
+            reply.setFormatVersion(FormatVersion.CURRENT)
+                    .setAppliedDirective(session.getDirectives().getAppliedNumber());
         }
         StoreSeed seed = shard.rebuilds.findSeed(session);
         if (seed != null) {
@@ -135,6 +136,11 @@ public final class Ledger implements StateMachine<CommandResult> {
     public @Nullable SessionView getSession(int store) {
         Session session = shard.sessions.find(store);
         return session == null ? null : session.toView();
+    }
+
+    /** Returns whether the archive may take history from a node of {@code store} whose log ends at {@code position}. */
+    public boolean acceptsHistory(int store, long position) {
+        return shard.rebuilds.acceptsHistory(store, position);
     }
 
     public int[] getStores() {

@@ -77,6 +77,10 @@ final class LedgerQueries {
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries));
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
+            case GET_BRANCHES ->
+                shard.rebuilds
+                        .findBranches(query.getGetBranches())
+                        .ifPresent(branches -> result.setBranches(branches.setIsVersion1(shard.settings.isVersion1())));
             case GET_CHECKPOINT ->
                 result.setCheckpoint(shard.checkpoints.getCurrent().getPositions());
             case KIND_NOT_SET -> {}

@@ -2,21 +2,28 @@ package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.Correction;
+import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.StageSalvage;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restarts the session of a store that lost all its disks, and remembers the gap that this leaves in its history.
+ * Restarts the session of a store whose log the shard cannot continue, and remembers the gap that this leaves in its history.
  *
  * <p>The session jumps to a position and an epoch that the lost store never reached, and holds nothing. So no old
  * report or directive applies to the new store, and no slice is granted twice. A retired store gets no new nodes: its
  * rebuild only ends its history, so that an audit no longer waits for the part that is lost.
  */
 final class Rebuilds {
+
     private final Sessions sessions;
     private final Divergences divergences;
     private final ReportMerger reportMerger;
@@ -25,6 +32,7 @@ final class Rebuilds {
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
     Rebuilds(Sessions sessions, Divergences divergences, ReportMerger reportMerger, LedgerClock clock) {
+
         this.sessions = sessions;
         this.divergences = divergences;
         this.reportMerger = reportMerger;
@@ -67,6 +75,7 @@ final class Rebuilds {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
+        EventStamp reportedEvent = session.getCursorEvent();
         String defect = reportMerger.mergeFinalReport(session, report, seed.getEpoch());
         if (!defect.isEmpty()) {
             return Results.ofConflict(defect);
@@ -83,8 +92,100 @@ final class Rebuilds {
                     .setReportedPosition(report.getStartPosition())
                     .setRecordedAtMs(clock.getWallTimeMs());
         }
+        if (command.hasLastOperation()) {
+            StoreRebuild.Builder rebuild = builder.getRebuildsBuilder(lastIndexByStore.get(report.getStore()))
+                    .setLastOperation(command.getLastOperation());
+            if (reportedEvent.getPosition() == rebuild.getReportedPosition()) {
+                rebuild.setReportedEvent(reportedEvent);
+            }
+        }
+        reopenCorrectedGaps(builder, report.getStore());
         image = builder.build();
         return Results.ofOk();
+    }
+
+    /** A booked gap's sums include what a correction has just removed from the balances, so it must be booked again. */
+    private static void reopenCorrectedGaps(RebuildsImage.Builder builder, int store) {
+        for (int index = 0; index < builder.getRebuildsCount(); index++) {
+            if (builder.getRebuilds(index).getStore() == store
+                    && builder.getRebuilds(index).getHasStagedCorrection()) {
+                builder.getRebuildsBuilder(index).clearHasStagedCorrection();
+                builder.setBookedCount(Math.min(builder.getBookedCount(), index));
+            }
+        }
+    }
+
+    /** Only stages the report, so that no grant sees a correction without the operations that follow it. */
+    CommandResult.Builder stageSalvage(StageSalvage command) {
+        Report report = command.getReport();
+        Session session = sessions.find(report.getStore());
+        if (session == null
+                || !isSalvaging(session)
+                || report.getStartPosition() != session.getCursor()
+                || report.getEndPosition() != session.getCursor()) {
+            return Results.ofConflict("the session of store " + report.getStore() + " changed during the salvage");
+        }
+        String defect = ReportValidator.findDefect(report, session, reportMerger.table());
+        if (!defect.isEmpty()) {
+            return Results.ofConflict(defect);
+        }
+        if (command.hasCorrection() && !recordCorrection(report.getStore(), command.getCorrection())) {
+            return Results.ofConflict(
+                    "the range after position " + command.getCorrection().getAfterPosition() + " is already corrected");
+        }
+        report.getIntentsList().forEach(intent -> reportMerger.accounts().replayIntent(intent, session));
+        session.stageReport(report);
+        if (command.hasDivergence()) {
+            divergences.markSalvaged(report.getStore(), command.getDivergence());
+        }
+        return Results.ofOk();
+    }
+
+    private boolean recordCorrection(int store, Correction correction) {
+        for (int index = 0; index < image.getRebuildsCount(); index++) {
+            StoreRebuild rebuild = image.getRebuilds(index);
+            if (rebuild.getStore() == store
+                    && Generations.isSameGeneration(rebuild.getReportedPosition(), correction.getLastPosition())
+                    && rebuild.getCorrectedPosition() <= correction.getAfterPosition()) {
+                image = image.toBuilder()
+                        .setRebuilds(
+                                index,
+                                rebuild.toBuilder()
+                                        .setCorrectedPosition(correction.getLastPosition())
+                                        .setHasStagedCorrection(true))
+                        .build();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** History of an ended generation would never be merged, and during a salvage a hub is the only writer. */
+    boolean acceptsHistory(int store, long position) {
+        Session session = sessions.find(store);
+        return session == null
+                || (!isSalvaging(session)
+                        && Generations.getGeneration(position) >= Generations.getGeneration(session.getCursor()));
+    }
+
+    private boolean isSalvaging(Session session) {
+        StoreSeed seed = findSeed(session);
+        return seed != null && seed.getTarget() == StoreSeed.Target.TARGET_NONE;
+    }
+
+    Optional<MergedBranches.Builder> findBranches(int store) {
+        return Optional.ofNullable(sessions.find(store)).map(session -> {
+            MergedBranches.Builder branches =
+                    MergedBranches.newBuilder().setSession(session.toView()).setCursorEvent(session.getCursorEvent());
+            image.getRebuildsList().stream()
+                    .filter(rebuild -> rebuild.getStore() == store)
+                    .forEach(branches::addRebuilds);
+            branches.getRebuildsBuilderList()
+                    .forEach(rebuild -> rebuild.getSeedBuilder().clearTills());
+            return findSeed(session) == null
+                    ? branches
+                    : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
+        });
     }
 
     CommandResult.Builder bookGaps(BookGaps command) {

@@ -34,7 +34,7 @@ final class Records {
         compensations = new RecordList<>(file, "compensations", Compensation.parser());
         feedEntries = new RecordList<>(file, "feed", FeedEntry.parser());
         discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
-        actions = new ExternalActions(file, ids, sessions, restores, clock);
+        actions = new ExternalActions(file, ids, sessions, restores, clock, settings);
     }
 
     void addCompensation(Compensation.Builder builder) {

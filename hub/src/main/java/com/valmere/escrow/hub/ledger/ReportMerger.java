@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
-import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsBuilder;
@@ -98,10 +97,10 @@ record ReportMerger(
             KeySumsReader.forEach(
                     report.getSums(), sum -> applySum(session, sum, true, new LongAVLTreeSet(), Runnable::run));
             report.getSupplierChargesList().stream()
-                    .filter(charge -> !records.actions.hasCharge(session.getStore(), charge.getPosition()))
+                    .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
         }
-        sessionCommands.restartSession(session, epoch);
+        sessionCommands.restartSession(session, epoch, true);
         stageOverdrafts(session, reports);
         if (session.isRetired()) {
             // No new store will send the report that opens the claims.
@@ -269,8 +268,7 @@ record ReportMerger(
     }
 
     private void addCharge(Session session, SupplierCharge charge) {
-        records.actions.addAction(
-                ExternalAction.newBuilder().setStore(session.getStore()).setSupplierCharge(charge));
+        records.actions.addChargeOnce(session.getStore(), charge);
     }
 
     private void addBorrow(Session session, Borrow borrow) {

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class Session implements Holder {
     private long epoch;
     private long mergedPosition;
     private int cursorFingerprint;
+    private long cursorTimeMs;
     private long lastFenceDirective;
     private long partitionedAtMs;
     private long firstConnectedAtMs;
@@ -257,6 +259,14 @@ final class Session implements Holder {
         return cursorFingerprint;
     }
 
+    EventStamp getCursorEvent() {
+        return EventStamp.newBuilder()
+                .setPosition(getCursor())
+                .setFingerprint(cursorFingerprint)
+                .setRecordedAtMs(cursorTimeMs)
+                .build();
+    }
+
     private int getStagedEntryCount() {
         int count = 0;
         for (Report report : stagedReports) {
@@ -268,6 +278,7 @@ final class Session implements Holder {
     void stageReport(Report report) {
         if (report.getEndPosition() != getCursor()) {
             cursorFingerprint = report.getEndFingerprint();
+            cursorTimeMs = report.getEndTimeMs();
         }
         stagedReports.add(report);
     }
@@ -304,6 +315,7 @@ final class Session implements Holder {
         return SessionImage.newBuilder()
                 .setView(toView())
                 .setCursorFingerprint(cursorFingerprint)
+                .setCursorTimeMs(cursorTimeMs)
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
@@ -330,6 +342,7 @@ final class Session implements Holder {
         openClaimCount = view.getOpenClaimCount();
         firstConnectedAtMs = view.getFirstConnectedAtMs();
         cursorFingerprint = image.getCursorFingerprint();
+        cursorTimeMs = image.getCursorTimeMs();
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();
         hasMissedDirective = image.getHasMissedDirective();

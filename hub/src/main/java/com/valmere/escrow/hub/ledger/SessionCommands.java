@@ -145,25 +145,26 @@ record SessionCommands(
         return Results.ofOk();
     }
 
-    CommandResult.Builder fenceStore(SessionEpoch command) {
+    CommandResult.Builder fenceStore(SessionEpoch command, boolean isVersion1) {
         Session session = sessions.find(command.getStore());
         if (session == null || session.isRetiring()) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (command.getEpoch() > session.getEpoch()) {
-            restartSession(session, command.getEpoch());
+            // The store's last payments by gift card are not merged yet.
+            restartSession(session, command.getEpoch(), isVersion1);
         }
         return Results.ofOk();
     }
 
     /** Leaves the session of a lost store partitioned in {@code epoch}, with no slice and no directive. */
-    void restartSession(Session session, long epoch) {
+    void restartSession(Session session, long epoch, boolean dropsGiftCards) {
         session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
         session.setHasStockRecords(false);
         session.beginEpoch(epoch);
         expireSession(session);
-        dropSlices(session, true);
+        dropSlices(session, dropsGiftCards);
         session.missDirectiveIfPartitioned();
     }
 

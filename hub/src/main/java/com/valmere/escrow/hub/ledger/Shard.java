@@ -121,7 +121,8 @@ final class Shard {
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
             case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
-            case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore());
+            case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings.isVersion1());
+            case STAGE_SALVAGE -> rebuilds.stageSalvage(command.getStageSalvage());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems(), command.getFencingToken());

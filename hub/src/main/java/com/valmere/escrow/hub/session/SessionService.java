@@ -100,7 +100,8 @@ public final class SessionService {
             return;
         }
         StoreLink link = getLink(report.getStore());
-        if (report.getEpoch() >= session.getEpoch()) {
+        // An old copy's probes must not keep alive the session of the branch that it replaced.
+        if (report.getEpoch() >= session.getEpoch() && !report.hasDivergence()) {
             link.recordContact(
                     received,
                     context.loop().getMonotonicTimeMs(),

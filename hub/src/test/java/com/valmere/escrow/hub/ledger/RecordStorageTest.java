@@ -139,7 +139,8 @@ class RecordStorageTest {
     private void addCharges(int count, SupplierCharge.Builder charge) {
         var report = chain.getStore(1).createReport(Integer.MAX_VALUE).toBuilder();
         for (int position = 1; position <= count; position++) {
-            report.addSupplierCharges(charge.setPosition(position).build());
+            report.addSupplierCharges(
+                    charge.setPosition(position).setSequence(position).build());
         }
         chain.mergeReport(report.setEndPosition(report.getEndPosition() + count).build());
     }

@@ -70,8 +70,9 @@ class StoreQuotaTest {
     @Test
     void supplierChargesAreBounded() {
         setLimit(SMALL_LIMIT_BYTES);
-        sendUntilRefused(index ->
-                createReport(1).addSupplierCharges(SupplierCharge.newBuilder().setPosition(index)));
+        sendUntilRefused(index -> createReport(1)
+                .addSupplierCharges(
+                        SupplierCharge.newBuilder().setPosition(index).setSequence(index)));
     }
 
     /** Three days of the largest store are about a million entries at each of 8 shards. */

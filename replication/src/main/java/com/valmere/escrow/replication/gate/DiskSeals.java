@@ -38,6 +38,12 @@ public final class DiskSeals {
         this.progressDirectory = disk.openDirectory(PROGRESS_DIRECTORY);
     }
 
+    /** Returns the node to which the directory belongs, or null if it has no seal. */
+    public static @Nullable NodeId findOwner(Disk disk) throws IOException {
+        DiskSeal seal = MessageFiles.readMessage(disk, SEAL_FILE, DiskSeal.parser());
+        return seal == null ? null : NodeId.parse(seal.getNodeId());
+    }
+
     public static boolean isFormatted(Disk disk) {
         return disk.exists(SEAL_FILE);
     }

@@ -69,9 +69,7 @@ final class ArchiveCluster implements LedgerClient {
     void startArchive(NodeId node) {
         SimulatedHost host = simulator.getHost(node);
         ArchiveService archive = ArchiveService.start(
-                host.start(),
-                this,
-                new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {}))::captureLedger);
+                host.start(), this, new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {})));
         archive.registerRoutes(host.getRoutes());
         archives.put(node, archive);
     }
@@ -83,6 +81,7 @@ final class ArchiveCluster implements LedgerClient {
                 context,
                 getLog(store),
                 () -> getArchiveHost(gateway.getAsInt(), store).getId(),
+                _ -> true,
                 position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position));
         uploader.start();
         return uploader;

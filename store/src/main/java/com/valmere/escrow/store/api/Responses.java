@@ -64,7 +64,10 @@ record Responses(int store, Catalog catalog) {
                         .addMember("field", "till")
                         .toResponse();
             case SUPERSEDED ->
-                new Problem(503, "store_superseded", "the hubs have a later state of this store; rebuild or resync it")
+                new Problem(
+                                503,
+                                "store_superseded",
+                                "the hubs cannot continue this store's log; run 'escrow store salvage'")
                         .toResponse();
             case QUEUE_FULL -> describeOverload("too many requests of this kind are waiting for the hub");
         };

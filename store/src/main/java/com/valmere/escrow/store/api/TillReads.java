@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -71,6 +72,9 @@ final class TillReads {
         Identity identity = new Identity(till, HttpRequest.parseInteger("sequence", sequence, 0, Long.MAX_VALUE));
         return committer.readState(() -> {
             LogRecord record = state.getLog().findOutcome(identity);
+            if (record != null && state.isRestarting()) {
+                throw new UnavailableException("this store has restarted, and may lack the items of that outcome");
+            }
             if (record != null) {
                 return new HttpResponse(
                         200,

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
 import com.valmere.escrow.protocol.wire.Chunk;
 import com.valmere.escrow.protocol.wire.Fetch;
+import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -12,8 +13,10 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +42,7 @@ public final class HistoryUploader {
     private final HistorySource source;
     private final HistoryBlocks blocks;
     private final Supplier<NodeId> gateway;
+    private final Predicate<HistoryEnd> continuesHistory;
     private final LongConsumer onArchived;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final Long2ObjectLinkedOpenHashMap<CompletableFuture<Block>> blockByAfterPosition =
@@ -49,14 +53,23 @@ public final class HistoryUploader {
 
     private long archivedPosition;
     private long lastAnnounceTimeMs;
+    private boolean isVerified;
 
-    /** @param onArchived gets, while started, each higher position that two hubs have fsynced */
+    /**
+     * @param continuesHistory says whether the log continues the archive; after each start, nothing is uploaded until it does
+     * @param onArchived gets, while started, each higher position that two hubs have fsynced
+     */
     public HistoryUploader(
-            NodeContext context, HistorySource source, Supplier<NodeId> gateway, LongConsumer onArchived) {
+            NodeContext context,
+            HistorySource source,
+            Supplier<NodeId> gateway,
+            Predicate<HistoryEnd> continuesHistory,
+            LongConsumer onArchived) {
         this.context = context;
         this.source = source;
         this.blocks = new HistoryBlocks(context, source);
         this.gateway = gateway;
+        this.continuesHistory = continuesHistory;
         this.onArchived = onArchived;
         this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
         rpc.serve(this::serveFetch);
@@ -70,7 +83,9 @@ public final class HistoryUploader {
     public void start() {
         if (announceTimer == null) {
             archivedPosition = 0;
+            isVerified = false;
             announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::announceIfDue);
+            verifyHistoryEnd();
         }
     }
 
@@ -89,7 +104,27 @@ public final class HistoryUploader {
         }
     }
 
+    private void verifyHistoryEnd() {
+        EventLoop.Timer requestingTimer = announceTimer;
+        announcedGateway = gateway.get();
+        ArchiveRequest request = ArchiveRequest.newBuilder()
+                .setGetHistoryEnd(context.id().group())
+                .build();
+        rpc.call(announcedGateway, request, ANNOUNCE_TIMEOUT_MS).thenAccept(response -> {
+            if (!isVerified
+                    && Objects.equals(announceTimer, requestingTimer)
+                    && continuesHistory.test(response.getHistoryEnd())) {
+                isVerified = true;
+                announceIfDue();
+            }
+        });
+    }
+
     private void announceIfDue() {
+        if (!isVerified) {
+            verifyHistoryEnd();
+            return;
+        }
         long nowMs = context.loop().getMonotonicTimeMs();
         long lastPosition = source.getLastPosition();
         if (lastPosition <= archivedPosition && nowMs - lastAnnounceTimeMs < IDLE_ANNOUNCE_INTERVAL_MS) {
@@ -116,6 +151,7 @@ public final class HistoryUploader {
     private CompletableFuture<ArchiveResponse> serveFetch(NodeId sender, ArchiveRequest request) {
         Fetch fetch = request.getFetch();
         if (announceTimer == null
+                || !isVerified
                 || !sender.equals(announcedGateway)
                 || fetch.getStore() != context.id().group()
                 || fetch.getAfterPosition() < 0

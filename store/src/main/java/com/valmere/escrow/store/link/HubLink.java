@@ -42,7 +42,6 @@ public final class HubLink {
         final int shard;
         final Session session;
         final DirectiveFeed directives;
-        final CursorVerifier cursorVerifier = new CursorVerifier(state, committer);
 
         @Nullable
         Mode pendingMode;
@@ -68,6 +67,7 @@ public final class HubLink {
     private final Committer committer;
     private final Leases leases;
     private final int maxUnstagedEventCount;
+    private final CursorVerifier cursorVerifier;
     private final Reporter reporter;
     private final ProgressRecorder progress;
     private final BalanceReader balances;
@@ -92,6 +92,7 @@ public final class HubLink {
         this.committer = committer;
         this.leases = resources.leases();
         this.maxUnstagedEventCount = resources.reportSettings().maxUnstagedEventCount();
+        this.cursorVerifier = new CursorVerifier(context, state, committer);
         this.reporter = new Reporter(context, state, committer, resources);
         this.progress =
                 new ProgressRecorder(context.loop(), state, committer, reporter, resources.directory()::getLedgerIndex);
@@ -107,6 +108,10 @@ public final class HubLink {
 
     public Borrows getBorrows() {
         return reporter.getBorrows();
+    }
+
+    public CursorVerifier getCursorVerifier() {
+        return cursorVerifier;
     }
 
     public BalanceReader getBalances() {
@@ -196,7 +201,7 @@ public final class HubLink {
     private void handleReply(NodeId gateway, ShardLink link, Reply reply) {
         boolean isLeased = !mayBePartitioned(link.shard)
                 && !isLeaseLapsed(link, context.loop().getMonotonicTimeMs());
-        if (!isLeased && !link.cursorVerifier.verifyCursor(reply)) {
+        if (!cursorVerifier.verifyCursor(reply, isLeased)) {
             return;
         }
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
@@ -230,7 +235,9 @@ public final class HubLink {
     }
 
     private void reconnectSession(ShardLink link, Reply reply, long leaseExpiryTimeMs) {
-        if (reply.hasSeed() && state.acceptsSeed(reply.getSeed())) {
+        if (reply.hasSeed()
+                && reply.getSeed().getTarget() != StoreSeed.Target.TARGET_NONE
+                && state.acceptsSeed(reply.getSeed())) {
             acceptSeed(link, reply.getSeed());
             return;
         }
@@ -279,8 +286,8 @@ public final class HubLink {
             return;
         }
         LOGGER.warn(
-                "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}; if it lost its"
-                        + " disks or was restored from a copy, run 'escrow store rebuild'",
+                "shard {} is at cursor {} in epoch {}, ahead of this store at position {} in epoch {}; run"
+                        + " 'escrow store salvage'",
                 link.shard,
                 reply.getCursor(),
                 reply.getEpoch(),

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.LogReader;
@@ -67,7 +68,10 @@ final class ReportBuilder {
                 report.setIsPartial(true).clearBorrows();
             }
             if (lastRecord != null && position > report.getEndPosition()) {
-                report.setEndPosition(position).setEndFingerprint(LogReader.computeFingerprint(lastRecord));
+                EventStamp end = LogReader.createStamp(lastRecord);
+                report.setEndPosition(position)
+                        .setEndFingerprint(end.getFingerprint())
+                        .setEndTimeMs(end.getRecordedAtMs());
             }
             reports.add(report.setSums(section.sums().build()));
         }

@@ -136,8 +136,12 @@ public final class EventLog {
         expiredFiles.addAll(LogFiles.listFiles(segment));
     }
 
-    /** Moves the log to the seed's position, and counts its own identities and the seed's as expired. */
-    public void restartLog(StoreSeed seed, long retentionTimeMs) {
+    /**
+     * Moves the log to the seed's position, and counts the seed's identities as expired.
+     *
+     * @param retainsOutcomes whether the records so far stay for their retention period, or expire at once
+     */
+    public void restartLog(StoreSeed seed, long retentionTimeMs, boolean retainsOutcomes) {
         try {
             if (!activeSegment.isEmpty()) {
                 sealActiveSegment(retentionTimeMs);
@@ -145,7 +149,7 @@ public final class EventLog {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        while (!sealedSegments.isEmpty()) {
+        while (!retainsOutcomes && !sealedSegments.isEmpty()) {
             expireFirstSegment();
         }
         activeSegment = new ActiveSegment(files, seed.getPosition());
@@ -155,8 +159,30 @@ public final class EventLog {
         }
     }
 
+    /** Returns a reader of the records since the last restart, whose positions are consecutive. */
     public LogReader createReader() {
+        List<SegmentSummary> segments = flushSegments();
+        int firstIndex = segments.size() - 1;
+        while (firstIndex > 0
+                && segments.get(firstIndex - 1).getEndPosition()
+                        == segments.get(firstIndex).getStartPosition()) {
+            firstIndex--;
+        }
+        return new LogReader(files, segments.subList(firstIndex, segments.size()));
+    }
+
+    /** Returns a reader that also has the retained records from before a restart. */
+    public LogReader createSalvageReader() {
         return new LogReader(files, flushSegments());
+    }
+
+    /** Returns whether the hubs that offer {@code seed} have salvaged this log through its last record. */
+    public boolean isSalvagedBy(StoreSeed seed) {
+        try {
+            return seed.getSalvagedLogIdsList().contains(createReader().readLogId());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the encoder of the current state, which may run on any thread. */

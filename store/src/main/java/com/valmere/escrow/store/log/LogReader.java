@@ -1,12 +1,15 @@
 package com.valmere.escrow.store.log;
 
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.SegmentSummary;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The event log as it was at one moment. Immutable, so a background thread may read it while records are appended. */
@@ -23,31 +26,52 @@ public final class LogReader {
         return segments.getLast().getEndPosition();
     }
 
-    /**
-     * Returns a nonzero hash that distinguishes {@code record} from the one that an old copy of the store wrote at
-     * its position. The hubs keep it, so it is a part of the protocol.
-     */
-    public static int computeFingerprint(LogRecord record) {
-        Outcome outcome = record.getOutcome();
-        long recordedAtMs = record.hasOutcome() ? outcome.getRecordedAtMs() : record.getRecordedAtMs();
-        return Long.hashCode(HashCommon.murmurHash3(outcome.getFingerprint() + recordedAtMs)) | 1;
+    /** Returns the position that the first record follows. */
+    public long getStartPosition() {
+        return segments.getFirst().getStartPosition();
     }
 
-    /** Returns the fingerprint of the record at {@code position}, or 0 if the log does not hold it. */
-    public int readFingerprint(long position) throws IOException {
-        int[] fingerprint = {0};
-        if (position > segments.getFirst().getStartPosition() && position <= getEndPosition()) {
-            scanRecords(position - 1, position, record -> {
-                fingerprint[0] = computeFingerprint(record);
-                return false;
-            });
+    /** Returns the first segment that has a record after {@code position}. */
+    public Optional<SegmentSummary> findSegmentAfter(long position) {
+        return segments.stream()
+                .filter(segment -> segment.getEndPosition() > Math.max(position, segment.getStartPosition()))
+                .findFirst();
+    }
+
+    /**
+     * Returns what distinguishes {@code record} from the one that an old copy of the store wrote at its position. The
+     * fingerprint is never 0. The hubs keep it, so it is a part of the protocol.
+     */
+    public static EventStamp createStamp(LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        long recordedAtMs = record.hasOutcome() ? outcome.getRecordedAtMs() : record.getRecordedAtMs();
+        return EventStamp.newBuilder()
+                .setPosition(record.getPosition())
+                .setFingerprint(Long.hashCode(HashCommon.murmurHash3(outcome.getFingerprint() + recordedAtMs)) | 1)
+                .setRecordedAtMs(recordedAtMs)
+                .build();
+    }
+
+    /** Returns the stamp of the record at {@code position}, if the log holds it. */
+    public Optional<EventStamp> readStamp(long position) throws IOException {
+        List<LogRecord> records = new ArrayList<>();
+        if (position > getStartPosition() && position <= getEndPosition()) {
+            scanRecords(position - 1, position, records::add);
         }
-        return fingerprint[0];
+        return records.stream().findAny().map(LogReader::createStamp);
+    }
+
+    /** Returns a text that identifies this log by its last record, for {@code StoreSeed.salvaged_log_ids}. */
+    public String readLogId() throws IOException {
+        return getEndPosition() + "-"
+                + Integer.toHexString(readStamp(getEndPosition())
+                        .map(EventStamp::getFingerprint)
+                        .orElse(0));
     }
 
     /** Passes the records in {@code (afterPosition, lastPosition]} to {@code visitor}, until it returns false. */
     public void scanRecords(long afterPosition, long lastPosition, Predicate<LogRecord> visitor) throws IOException {
-        long startPosition = segments.getFirst().getStartPosition();
+        long startPosition = getStartPosition();
         if (afterPosition < startPosition || lastPosition > getEndPosition()) {
             throw new IOException("the event log holds positions (" + startPosition + ", " + getEndPosition()
                     + "], not (" + afterPosition + ", " + lastPosition + "]");

@@ -5,15 +5,19 @@ import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,21 @@ public final class RequestCodec {
             encoded.setBusinessDate(request.businessDate());
         }
         return encodeOperation(encoded, request.operation()).build();
+    }
+
+    /** Returns the operation of {@code record}, unless it is a refusal or another kind of event. */
+    public static Optional<RecordedOperation> decodeAccepted(LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        if (!record.hasOutcome() || outcome.hasRefusal()) {
+            return Optional.empty();
+        }
+        return Optional.of(new RecordedOperation(
+                record.getPosition(),
+                outcome.getRecordedAtMs(),
+                ModeCodec.decodeMode(outcome.getMode()),
+                decodeRequest(outcome.getRequest()),
+                outcome.hasVoidedSale() ? decodeSale(outcome.getVoidedSale()) : null,
+                decodeFoundLines(outcome)));
     }
 
     public static TillRequest decodeRequest(EncodedRequest encoded) {

@@ -248,12 +248,20 @@ public final class StoreState {
                 && (!hasConnected()
                         || (isSealed()
                                 && offered.getTarget() == StoreSeed.Target.TARGET_RUNNING_STORE
-                                && offered.getArchivedPosition() == log.getPosition()));
+                                && isCoveredBy(offered)));
     }
 
-    /** Returns a state without slices, items or outcomes that continues at {@code newSeed}. It takes over the log. */
+    /** The history of another branch may end at the same position as this log. */
+    private boolean isCoveredBy(StoreSeed offered) {
+        boolean isArchived = offered.getArchivedPosition() == log.getPosition();
+        return isUpgraded()
+                ? (isArchived && divergence.getLastPosition() == 0) || log.isSalvagedBy(offered)
+                : isArchived;
+    }
+
+    /** Returns a state without slices or items that continues at {@code newSeed}. It takes over the log. */
     StoreState restartFrom(StoreSeed newSeed) {
-        log.restartLog(newSeed, retentionTimeMs);
+        log.restartLog(newSeed, retentionTimeMs, isUpgraded());
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
                 .addAllPendingDeliveryLines(pendingDeliveries.getLines());

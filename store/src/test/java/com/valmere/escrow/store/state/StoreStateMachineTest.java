@@ -63,8 +63,20 @@ class StoreStateMachineTest {
                     .setRecall(KeyQuantities.newBuilder().addKeys(ACCOUNT).addQuantities(0)));
         }
 
-        assertThat(copy.getState().getLog().createReader().readFingerprint(1))
-                .isNotIn(0, store.getState().getLog().createReader().readFingerprint(1));
+        assertThat(copy.getState()
+                        .getLog()
+                        .createReader()
+                        .readStamp(1)
+                        .orElseThrow()
+                        .getFingerprint())
+                .isNotIn(
+                        0,
+                        store.getState()
+                                .getLog()
+                                .createReader()
+                                .readStamp(1)
+                                .orElseThrow()
+                                .getFingerprint());
     }
 
     @Test

@@ -54,9 +54,7 @@ final class LedgerComparison {
 
     /** Returns the command that attributes the differences to the gaps of rebuilt stores, as far as those can cause any. */
     BookGaps createBooking() {
-        boolean hasLostOperations = listUnbookedRebuilds().stream()
-                .anyMatch(rebuild ->
-                        rebuild.getReportedPosition() > rebuild.getSeed().getArchivedPosition());
+        boolean hasLostOperations = listUnbookedRebuilds().stream().anyMatch(LedgerComparison::hasLostOperations);
         return BookGaps.newBuilder()
                 .setFirstIndex(rebuilds.getBookedCount())
                 .setEndIndex(rebuilds.getRebuildsCount())
@@ -68,8 +66,15 @@ final class LedgerComparison {
 
     private List<StoreRebuild> listUnbookedRebuilds() {
         return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount()).stream()
-                .filter(rebuild -> rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES)
+                .filter(rebuild -> rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
+                        || hasLostOperations(rebuild))
                 .toList();
+    }
+
+    /** Returns whether the shard may have merged operations that the history lacks: later ones, or another branch's. */
+    private static boolean hasLostOperations(StoreRebuild rebuild) {
+        return rebuild.getReportedPosition() > rebuild.getSeed().getArchivedPosition()
+                || rebuild.getCorrectedPosition() > 0;
     }
 
     private void addBookedSums(HistorySums sums) {

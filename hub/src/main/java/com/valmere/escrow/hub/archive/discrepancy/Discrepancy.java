@@ -111,6 +111,7 @@ sealed interface Discrepancy {
             Map<List<Long>, UnmergedOperations> ranges = new LinkedHashMap<>();
             shards.stream()
                     .flatMap(shard -> shard.getDivergencesList().stream())
+                    .filter(divergence -> !divergence.getIsSalvaged())
                     .map(UnmergedOperations::of)
                     .forEach(range -> ranges.merge(
                             List.of((long) range.store, range.afterPosition),
@@ -144,12 +145,12 @@ sealed interface Discrepancy {
             boolean isBooked,
             String recordedAt)
             implements Discrepancy {
-        /** Combines the records that the shards have of each gap. A store that kept its disks has none. */
+        /** Combines the records that the shards have of each gap. */
         static List<HistoryGap> listGaps(List<RebuildsImage> shards) {
             Map<List<Long>, HistoryGap> gaps = new LinkedHashMap<>();
             for (RebuildsImage shard : shards) {
                 for (int index = 0; index < shard.getRebuildsCount(); index++) {
-                    if (shard.getRebuilds(index).getSeed().getTarget() != StoreSeed.Target.TARGET_NEW_NODES) {
+                    if (!hasGap(shard.getRebuilds(index))) {
                         continue;
                     }
                     HistoryGap gap = of(shard.getRebuilds(index), index < shard.getBookedCount());
@@ -157,6 +158,13 @@ sealed interface Discrepancy {
                 }
             }
             return List.copyOf(gaps.values());
+        }
+
+        /** A store that kept its disks has a gap only if the shard has merged events that no surviving log holds. */
+        private static boolean hasGap(StoreRebuild rebuild) {
+            return rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
+                    || rebuild.getReportedPosition()
+                            > Math.max(rebuild.getSeed().getArchivedPosition(), rebuild.getCorrectedPosition());
         }
 
         private static HistoryGap of(StoreRebuild rebuild, boolean isBooked) {

@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.archive.discrepancy;
 
 import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
-import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.HistoryRequest;
@@ -169,8 +168,7 @@ public final class ReversalScanner {
                 .setStore(store)
                 .setTill(recorded.request().identity().till())
                 .setSequence(recorded.request().identity().sequence());
-        OperationScanner.getLines(recorded)
-                .forEach(line -> reversal.addItemKeys(line.itemKey()).addQuantities(line.quantity()));
+        recorded.getLines().forEach(line -> reversal.addItemKeys(line.itemKey()).addQuantities(line.quantity()));
         return reversal;
     }
 }

@@ -116,7 +116,7 @@ public final class FeedReader {
         LongArrayList itemKeys = new LongArrayList();
         for (Entry entry : entries) {
             if (entry instanceof OperationEntry operation) {
-                OperationScanner.getLines(operation.recorded()).forEach(line -> itemKeys.add(line.itemKey()));
+                operation.recorded().getLines().forEach(line -> itemKeys.add(line.itemKey()));
             }
         }
         return skus.loadSkus(itemKeys)

@@ -8,7 +8,6 @@ import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.StorePositions;
-import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -38,7 +37,6 @@ public final class HistoryClient {
     /** Covers the time for which a node holds a poll. */
     private static final long AUDIT_TIMEOUT_MS = 6_500;
 
-    private static final long REBUILD_TIMEOUT_MS = 25_000;
     private static final long SUSPICION_DURATION_MS = 5_000;
 
     private final NodeContext context;
@@ -60,15 +58,6 @@ public final class HistoryClient {
 
     CompletableFuture<RenderedResponse> readOperationsAt(NodeId node, OperationQuery query) {
         return callNode(node, createReadRequest(query), READ_TIMEOUT_MS).thenApply(HistoryResponse::getRendered);
-    }
-
-    public CompletableFuture<RenderedResponse> rebuildStore(int store, StoreSeed.Target target) {
-        HistoryRequest request = HistoryRequest.newBuilder()
-                .setRebuildStore(store)
-                .setRebuildTarget(target)
-                .build();
-        return callThisHub(Keys.getHomeShard(store, context.shardCount()), request, REBUILD_TIMEOUT_MS)
-                .thenApply(HistoryResponse::getRendered);
     }
 
     /** Returns this hub's positions. It omits the stores of a node that does not answer. */
@@ -146,7 +135,7 @@ public final class HistoryClient {
         return result;
     }
 
-    private CompletableFuture<HistoryResponse> callNode(NodeId node, HistoryRequest request, long timeoutMs) {
+    public CompletableFuture<HistoryResponse> callNode(NodeId node, HistoryRequest request, long timeoutMs) {
         return rpc.call(node, request, timeoutMs).whenComplete((_, failure) -> {
             if (failure == null) {
                 failureTimeMsByNode.remove(node);

@@ -2,10 +2,8 @@ package com.valmere.escrow.hub.archive.query;
 
 import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.wire.OperationQuery;
-import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
-import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,7 +18,6 @@ public final class HistoryEndpoints {
     public void registerRoutes(Routes routes) {
         routes.add("GET", "/v1/stores/{store}/operations", Routes.Access.READ, this::listOperations);
         routes.add("GET", "/v1/stores/{store}/operations/{till}/{sequence}", Routes.Access.READ, this::getOperation);
-        routes.add("POST", "/v1/stores/{store}/rebuild", Routes.Access.ADMIN, this::rebuildStore);
     }
 
     private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {
@@ -44,15 +41,5 @@ public final class HistoryEndpoints {
 
     private CompletableFuture<HttpResponse> readOperations(OperationQuery.Builder query) {
         return client.readOperations(query.build()).thenApply(RenderedResponses::toHttp);
-    }
-
-    private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
-        StoreSeed.Target target = switch (request.getQueryParameter("resync")) {
-            case null -> StoreSeed.Target.TARGET_NEW_NODES;
-            case "merge" -> StoreSeed.Target.TARGET_NONE;
-            case "restart" -> StoreSeed.Target.TARGET_RUNNING_STORE;
-            default -> throw Problem.ofInvalidField("resync", "must be \"merge\", \"restart\" or absent");
-        };
-        return client.rebuildStore(QueryParameters.getStore(request), target).thenApply(RenderedResponses::toHttp);
     }
 }

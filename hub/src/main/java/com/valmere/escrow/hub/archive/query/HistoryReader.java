@@ -140,8 +140,7 @@ public final class HistoryReader {
             return renderProblem(new Problem(404, "not_found", detail), result);
         }
         LongArrayList itemKeys = new LongArrayList();
-        operations.forEach(
-                recorded -> OperationScanner.getLines(recorded).forEach(line -> itemKeys.add(line.itemKey())));
+        operations.forEach(recorded -> recorded.getLines().forEach(line -> itemKeys.add(line.itemKey())));
         return skus.loadSkus(itemKeys)
                 .thenCompose(skuOfKey -> runTask(() -> OperationWriter.encodeObject(
                         json -> writeResult(json, new OperationWriter(skuOfKey), query, result))))

@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.archive.query;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Skus;
@@ -52,22 +51,6 @@ public final class OperationScanner {
         this.storage = storage;
     }
 
-    /** Returns the lines of an operation, or of the sale that it voids. */
-    public static List<Line> getLines(RecordedOperation recorded) {
-        return switch (recorded.request().operation()) {
-            case Operation.Sale sale -> sale.lines();
-            case Operation.VoidSale _ ->
-                recorded.voidedSale() == null
-                        ? List.of()
-                        : recorded.voidedSale().lines();
-            case Operation.Return saleReturn -> saleReturn.lines();
-            case Operation.Delivery delivery -> delivery.lines();
-            case Operation.WriteOff writeOff -> writeOff.lines();
-            case Operation.Count count -> count.lines();
-            case Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ -> List.of();
-        };
-    }
-
     /** Returns an upper bound of the size of an operation's JSON. */
     static int estimateSizeBytes(RecordedOperation recorded) {
         TillRequest request = recorded.request();
@@ -84,7 +67,7 @@ public final class OperationScanner {
         int characterCount = request.identity().till().length()
                 + Objects.requireNonNullElse(request.reference(), "").length()
                 + operationText.length();
-        int lineCount = getLines(recorded).size()
+        int lineCount = recorded.getLines().size()
                 + recorded.foundLines().size()
                 + (request.operation() instanceof Operation.Delivery delivery
                         ? delivery.pendingLines().size()

@@ -16,7 +16,7 @@ public final class RenderedResponses {
                 .build();
     }
 
-    static HttpResponse toHttp(RenderedResponse rendered) {
+    public static HttpResponse toHttp(RenderedResponse rendered) {
         String contentType = rendered.getStatus() == 200 ? HttpResponse.JSON : HttpResponse.PROBLEM_JSON;
         return new HttpResponse(
                 rendered.getStatus(), contentType, rendered.getJson().toByteArray(), Map.of());

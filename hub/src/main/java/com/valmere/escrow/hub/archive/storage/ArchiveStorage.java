@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.BlockMerger;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.EventLoop;
@@ -112,6 +113,20 @@ public final class ArchiveStorage {
         return afterPosition >= 0 && afterPosition < getPosition(store) && afterPosition < lastPosition
                 ? getHistory(store).getExtents(afterPosition, lastPosition)
                 : List.of();
+    }
+
+    public CompletableFuture<HistoryEnd> readHistoryEnd(int store) {
+        HistoryEnd.Builder end = HistoryEnd.newBuilder().setPosition(getPosition(store));
+        List<Extent> extents = getExtents(store, 0, end.getPosition());
+        return loop.runInBackground(() -> {
+            for (int index = extents.size() - 1; index >= 0 && !end.hasLastOperation(); index--) {
+                openExtent(extents.get(index), 0)
+                        .forEachRemaining(recorded -> end.getLastOperationBuilder()
+                                .setPosition(recorded.position())
+                                .setRecordedAtMs(recorded.recordedAtMs()));
+            }
+            return end.build();
+        });
     }
 
     /** Makes {@code block} durable. It must start at its store's position, and the previous append must be over. */

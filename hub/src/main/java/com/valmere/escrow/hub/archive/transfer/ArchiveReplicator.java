@@ -52,12 +52,12 @@ public final class ArchiveReplicator {
     private final Int2ObjectOpenHashMap<PendingAnnouncement> pendingByStore = new Int2ObjectOpenHashMap<>();
     private final IntSortedSet changedStores = new IntAVLTreeSet();
 
-    public ArchiveReplicator(NodeContext context, ArchiveStorage storage, SourceDirectory sources) {
+    public ArchiveReplicator(NodeContext context, ArchiveStorage storage, SourceDirectory sources, HistoryFence fence) {
         this.context = context;
         this.storage = storage;
         this.sources = sources;
         this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
-        this.downloader = new Downloader(context, rpc, storage, sources);
+        this.downloader = new Downloader(context, rpc, storage, sources, fence);
         rpc.serve(this::handleRequest);
         storage.addPositionListener(this::handlePositionChange);
         context.loop().scheduleRepeatedly(FULL_ANNOUNCE_INTERVAL_MS, () -> announceToPeers(storage.getStores()));
@@ -69,6 +69,9 @@ public final class ArchiveReplicator {
 
     private CompletableFuture<ArchiveResponse> handleRequest(NodeId sender, ArchiveRequest request) {
         if (sender.role() == NodeId.Role.STORE) {
+            if (request.hasGetHistoryEnd() && isArchivedHere(sender.group())) {
+                return getHistoryEnd(sender.group());
+            }
             if (request.hasAnnounceStore() && isArchivedHere(sender.group())) {
                 return handleStoreAnnouncement(sender, request.getAnnounceStore());
             }
@@ -76,6 +79,9 @@ public final class ArchiveReplicator {
             if (request.hasAnnounceHub()) {
                 handlePeerAnnouncement(sender, request.getAnnounceHub());
                 return CompletableFuture.completedFuture(ArchiveResponse.getDefaultInstance());
+            }
+            if (request.hasGetHistoryEnd()) {
+                return readHistoryEnd(request.getGetHistoryEnd());
             }
             if (request.hasFetch()) {
                 return serveFetch(request.getFetch());
@@ -103,6 +109,23 @@ public final class ArchiveReplicator {
         answerIfReplicated(store);
         downloader.downloadStore(store);
         return announcement.response();
+    }
+
+    /** Asks the peer that is furthest, because this node fetches from the store only what follows that peer's history. */
+    private CompletableFuture<ArchiveResponse> getHistoryEnd(int store) {
+        SourceDirectory.Source peer = sources.findLeadingPeer(store, storage.getPosition(store));
+        return peer == null
+                ? readHistoryEnd(store)
+                : rpc.call(
+                        peer.node(),
+                        ArchiveRequest.newBuilder().setGetHistoryEnd(store).build(),
+                        ANNOUNCE_TIMEOUT_MS);
+    }
+
+    private CompletableFuture<ArchiveResponse> readHistoryEnd(int store) {
+        return reads.submitUnlessFull(MAX_WAITING_READS, () -> storage.readHistoryEnd(store))
+                .thenApply(
+                        end -> ArchiveResponse.newBuilder().setHistoryEnd(end).build());
     }
 
     private void handlePeerAnnouncement(NodeId peer, StorePositions positions) {

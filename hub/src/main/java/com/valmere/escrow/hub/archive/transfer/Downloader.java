@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -46,6 +45,7 @@ public final class Downloader {
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final ArchiveStorage storage;
     private final SourceDirectory sources;
+    private final HistoryFence fence;
     private final LongConsumer receivedBytes;
     private final Map<NodeId, FetchWindow> windowBySource = new HashMap<>();
     private final Int2ObjectOpenHashMap<Pipeline> pipelineByStore = new Int2ObjectOpenHashMap<>();
@@ -55,11 +55,13 @@ public final class Downloader {
             NodeContext context,
             Rpc<ArchiveRequest, ArchiveResponse> rpc,
             ArchiveStorage storage,
-            SourceDirectory sources) {
+            SourceDirectory sources,
+            HistoryFence fence) {
         this.loop = context.loop();
         this.rpc = rpc;
         this.storage = storage;
         this.sources = sources;
+        this.fence = fence;
         this.receivedBytes = context.metrics()
                 .createCounter("escrow_archive_received_bytes_total", "Size of the history blocks that were stored.");
     }
@@ -67,6 +69,13 @@ public final class Downloader {
     /** Starts or continues the download of {@code store}, if a source is ahead of this node. */
     void downloadStore(int store) {
         pipelineByStore.computeIfAbsent(store, Pipeline::new).extendPipeline();
+    }
+
+    /** Returns whether a block from one of the nodes of {@code store} is in transfer, or the fence would admit one. */
+    public boolean mayFetchFromStore(int store) {
+        return fence.acceptsHistory(store, Long.MAX_VALUE)
+                || pipelineByStore.computeIfAbsent(store, Pipeline::new).stages.stream()
+                        .anyMatch(stage -> stage.transfer().getSource().role() == NodeId.Role.STORE);
     }
 
     /** Fetches one block without storing it. */
@@ -106,10 +115,11 @@ public final class Downloader {
             if (afterPosition == null || stages.size() == PIPELINE_DEPTH) {
                 return;
             }
-            List<Source> candidates = sources.getSources(store, afterPosition);
-            if (!candidates.isEmpty()) {
-                startStage(candidates.getFirst(), afterPosition);
-            }
+            sources.getSources(store, afterPosition).stream()
+                    .filter(source ->
+                            source.node().role() == NodeId.Role.HUB || fence.acceptsHistory(store, source.position()))
+                    .findFirst()
+                    .ifPresent(source -> startStage(source, afterPosition));
         }
 
         private void startStage(Source source, long afterPosition) {

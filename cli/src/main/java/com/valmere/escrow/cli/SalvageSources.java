@@ -1,0 +1,81 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The data directories that a command salvages, besides those of running nodes. */
+final class SalvageSources {
+    /** What {@code store rebuild} puts between a local data directory's name and the time when it renames it. */
+    static final String DISCARDED_INFIX = ".discarded-";
+
+    @Option(
+            names = "--from",
+            paramLabel = "DATA_DIR",
+            arity = "1..*",
+            description = "Data directories of store nodes that do not run, or copies of them. They are only read.")
+    private List<Path> dataDirectories = List.of();
+
+    boolean hasNamedDirectories() {
+        return !dataDirectories.isEmpty();
+    }
+
+    /** Reads the directories of {@code --from}. Unlike a local cluster's own, each must be readable. */
+    void addNamedDirectories(StoppedDirectories stopped) throws IOException {
+        for (Path dataDirectory : dataDirectories) {
+            stopped.addDirectory(dataDirectory);
+        }
+    }
+
+    /** In a local cluster, reads the renamed directories of {@code stores} and, if {@code areStopped}, their current ones. */
+    static void addLocalDirectories(
+            StoppedDirectories stopped,
+            DirectoryOption directory,
+            Collection<Integer> stores,
+            boolean areStopped,
+            PrintWriter output)
+            throws IOException {
+        if (!LocalCluster.isLocalCluster(directory.path)) {
+            return;
+        }
+        Set<String> nodeNames = stores.stream()
+                .flatMap(store -> NodeId.ofStore(store, 1).getGroupMembers().stream())
+                .map(NodeId::toString)
+                .collect(Collectors.toSet());
+        NodePlacement anyNode = directory.readDeployment().nodes().getFirst();
+        try (Stream<Path> entries = Files.list(
+                directory.getDirectory().getDataDirectory(anyNode).resolve("..").normalize())) {
+            for (Path entry : entries.sorted().toList()) {
+                String[] nameParts = entry.getFileName().toString().split(Pattern.quote(DISCARDED_INFIX), -1);
+                if (nodeNames.contains(nameParts[0]) && (areStopped || nameParts.length > 1) && hasFiles(entry)) {
+                    try {
+                        stopped.addDirectory(entry);
+                    } catch (IOException e) {
+                        output.println("Not salvaged, and not deleted: " + e.getMessage());
+                    }
+                }
+            }
+        }
+    }
+
+    static boolean hasFiles(Path dataDirectory) throws IOException {
+        if (!Files.isDirectory(dataDirectory)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(dataDirectory)) {
+            return entries.findAny().isPresent();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package com.valmere.escrow.cli;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.restore.BlockRecovery;
+import com.valmere.escrow.cluster.restore.CatalogRecovery;
+import com.valmere.escrow.cluster.restore.DeploymentAccess;
+import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.cluster.restore.Salvage;
+import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Diagnoses running stores, prints what it will do, and salvages and restarts some of them. */
+abstract class StoreRestartCommand extends BaseCommand {
+    private static final int MAX_LISTED_COUNT = 20;
+
+    @Mixin
+    private DirectoryOption directory;
+
+    @Mixin
+    private SalvageSources sources;
+
+    @Option(
+            names = {"--store", "--stores"},
+            paramLabel = "LIST",
+            description = "Only these stores, such as 1,4-9. Default: all.")
+    private Converters.@Nullable StoreList selection;
+
+    @Option(
+            names = "--timeout-s",
+            paramLabel = "SECONDS",
+            description = "How long one store may take for one step. Default: 600.")
+    private int timeoutSeconds = 600;
+
+    @Option(names = "--dry-run", description = "Print the findings and the plan, and change nothing.")
+    private boolean isDryRun;
+
+    abstract boolean needsRestart(Diagnosis diagnosis);
+
+    @Override
+    final void execute() throws IOException {
+        try (DeploymentClient client = directory.openClient();
+                StoppedDirectories stopped =
+                        new StoppedDirectories(client.getDeployment().settings().shardCount())) {
+            Collection<Integer> openStores = client.getDeployment().getStores();
+            Set<Integer> stores = new TreeSet<>(selection == null ? openStores : selection.stores());
+            if (!openStores.containsAll(stores)) {
+                throw new CommandException("the deployment lacks one of the stores " + formatList(stores) + ".");
+            }
+            sources.addNamedDirectories(stopped);
+            stopped.listStores().stream().filter(openStores::contains).forEach(stores::add);
+            List<Integer> retiredStores = stopped.listStores().stream()
+                    .filter(store -> !openStores.contains(store))
+                    .toList();
+            requireRetired(client, retiredStores);
+            Salvage salvage =
+                    new Salvage(new DeploymentAccess(client), Duration.ofSeconds(timeoutSeconds), getOutput()::println);
+            List<Integer> restartedStores = planRestarts(salvage.diagnoseStores(stores), stopped.listStores());
+            printList("Plan: salvage the retired stores", retiredStores);
+            if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
+                getOutput().println("Nothing to salvage at the stores that answer.");
+            } else if (!isDryRun) {
+                recoverCatalog(client, restartedStores);
+                SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
+                salvage.rebuildStores(retiredStores, stopped.getLogs());
+                salvage.restartStores(restartedStores, stopped.getLogs());
+                StoreRebuildCommand.bookGaps(client, getOutput());
+                getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
+            }
+        }
+    }
+
+    private static void requireRetired(DeploymentClient client, List<Integer> stores) {
+        for (int store : stores) {
+            if (!client.createHubClient().getStore(store).isRetired()) {
+                throw new CommandException("--from names a directory of store " + store
+                        + ", which the deployment lacks. Give it to 'escrow store retire --lost'.");
+            }
+        }
+    }
+
+    private List<Integer> planRestarts(List<Diagnosis> diagnoses, List<Integer> namedStores) {
+        List<Integer> restartedStores = new ArrayList<>();
+        List<Integer> unreachableStores = new ArrayList<>();
+        List<Integer> skippedStores = new ArrayList<>();
+        for (Diagnosis diagnosis : diagnoses) {
+            diagnosis.describeFindings().forEach(finding -> getOutput().println("Found: " + finding + "."));
+            if (needsRestart(diagnosis) || namedStores.contains(diagnosis.store())) {
+                (diagnosis.hasQuorum() ? restartedStores : unreachableStores).add(diagnosis.store());
+            } else if (!diagnosis.hasQuorum()) {
+                skippedStores.add(diagnosis.store());
+            }
+        }
+        printList("Not examined, because they do not answer: stores", skippedStores);
+        if (!unreachableStores.isEmpty()) {
+            throw new CommandException("these stores do not answer: " + formatList(unreachableStores)
+                    + ". Start two nodes of each, with this release, or name the others with --stores. A store with one disk left"
+                    + " needs 'escrow host promote', and one with none 'escrow store rebuild'.");
+        }
+        printList("Plan: pause the tills, salvage the logs and restart the stores", restartedStores);
+        return restartedStores;
+    }
+
+    /** A restart replaces a store's catalog and blocks with the hubs', so restored hubs must get them first. */
+    private void recoverCatalog(DeploymentClient client, List<Integer> stores) {
+        List<String> createdSkus = new CatalogRecovery(client).createMissingItems(stores);
+        printList("Blocked again, as at the stores:", new BlockRecovery(client).recoverBlocks(stores));
+        if (!createdSkus.isEmpty()) {
+            throw new CommandException(
+                    "the backup lacked these items, which now exist without stock: " + formatList(createdSkus)
+                            + ". Repeat the imports and adjustments since the backup, and then this command.");
+        }
+    }
+
+    private void printList(String introduction, Collection<?> values) {
+        if (!values.isEmpty()) {
+            getOutput().println(introduction + " " + formatList(values) + ".");
+        }
+    }
+
+    private static String formatList(Collection<?> values) {
+        String listed =
+                values.stream().limit(MAX_LISTED_COUNT).map(String::valueOf).collect(Collectors.joining(", "));
+        return values.size() > MAX_LISTED_COUNT
+                ? listed + " and " + (values.size() - MAX_LISTED_COUNT) + " more"
+                : listed;
+    }
+}

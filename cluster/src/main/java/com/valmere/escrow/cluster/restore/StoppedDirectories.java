@@ -1,0 +1,89 @@
+package com.valmere.escrow.cluster.restore;
+
+import com.valmere.escrow.cluster.local.TemporaryCluster;
+import com.valmere.escrow.replication.PreservedDirectories;
+import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.salvage.SurvivingLog;
+import com.valmere.escrow.transport.LocalDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads store data directories that no node runs from. A replay writes, so it works on temporary copies. */
+public final class StoppedDirectories implements Closeable {
+    private final int shardCount;
+    private final Path temporaryDirectory = Files.createTempDirectory("escrow-salvage-");
+    private final List<StoppedLog> logs = new ArrayList<>();
+
+    public StoppedDirectories(int shardCount) throws IOException {
+        this.shardCount = shardCount;
+    }
+
+    public List<StoppedLog> getLogs() {
+        return logs;
+    }
+
+    public List<Integer> listStores() {
+        return logs.stream().map(stopped -> stopped.log().getStore()).distinct().toList();
+    }
+
+    /** Adds the log of {@code dataDirectory}, and those that it preserves. It is left unchanged. */
+    public void addDirectory(Path dataDirectory) throws IOException {
+        Disk disk = LocalDisk.open(copyDirectory(dataDirectory.toRealPath()));
+        NodeId owner = DiskSeals.findOwner(disk);
+        if (owner == null || owner.role() != NodeId.Role.STORE) {
+            throw new IOException(dataDirectory + " is not the data directory of a store node");
+        }
+        PreservedDirectories preserved = new PreservedDirectories(disk);
+        for (String name : preserved.listNames()) {
+            addLog(
+                    dataDirectory.resolve(PreservedDirectories.DIRECTORY, name),
+                    preserved.openDirectory(name),
+                    owner.group());
+        }
+        addLog(dataDirectory, disk, owner.group());
+    }
+
+    private void addLog(Path source, Disk copy, int store) throws IOException {
+        try {
+            logs.add(new StoppedLog(
+                    source.toString(), SurvivingLog.replayDirectory(copy, store, shardCount, LogSettings.DEFAULT)));
+        } catch (IOException e) {
+            throw new IOException("cannot read " + source + ": " + e.getMessage(), e);
+        }
+    }
+
+    private Path copyDirectory(Path source) throws IOException {
+        Path copy = Files.createTempDirectory(temporaryDirectory, "copy-");
+        Files.walkFileTree(source, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                Path target = copy.resolve(source.relativize(file));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target);
+                return FileVisitResult.CONTINUE;
+            }
+
+            // Only root can read lost+found, which the root of a dedicated ext4 volume holds.
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                return file.endsWith("lost+found") ? FileVisitResult.CONTINUE : super.visitFileFailed(file, failure);
+            }
+        });
+        return copy;
+    }
+
+    @Override
+    public void close() throws IOException {
+        TemporaryCluster.deleteRecursively(temporaryDirectory);
+    }
+}

@@ -1,0 +1,121 @@
+package com.valmere.escrow.hub.archive.rebuild;
+
+import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.hub.wire.Correction;
+import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * What one shard has merged of a surviving log, in the generation of one of its pages. The ledger has only sums, so the
+ * log's events at two positions must tell: the last one that the shard got, and the last archived operation.
+ */
+record MergedRange(StoreRebuild rebuild, DecodedPage page) {
+    /** The range is empty if the shard has no record of the page's generation, as after a restore of the hubs. */
+    static MergedRange of(MergedBranches shard, DecodedPage page) {
+        return new MergedRange(
+                shard.getRebuildsList().stream()
+                        .filter(rebuild -> Generations.isSameGeneration(
+                                rebuild.getReportedPosition(), page.header().getLastPosition()))
+                        .findFirst()
+                        .orElse(StoreRebuild.getDefaultInstance()),
+                page);
+    }
+
+    /** Returns a position through which the history is this log and the shard needs no correction, or 0. */
+    long getSettledPosition() {
+        return hasLastOperation() && !hasOtherReportedEvent()
+                ? rebuild.getLastOperation().getPosition()
+                : 0;
+    }
+
+    /**
+     * Adds to {@code report} what turns the shard's sums for the page's positions into those of the history. An operation
+     * that this removes is then salvaged like any other. Returns the corrected range, if there is one.
+     */
+    Optional<Correction> addCorrection(HistoryReport report, PageComparison comparison) {
+        long after = LongStream.of(
+                        getKnownAfterPosition(), rebuild.getCorrectedPosition(), comparison.getPrunedPosition())
+                .reduce(page.header().getAfterPosition(), Math::max);
+        long last = Math.min(page.header().getLastPosition(), rebuild.getReportedPosition());
+        Predicate<RecordedOperation> isInRange = recorded -> recorded.position() > after && recorded.position() <= last;
+        List<RecordedOperation> merged = page.operations().stream()
+                .filter(isInRange)
+                .filter(this::isMerged)
+                .toList();
+        List<RecordedOperation> archived =
+                comparison.getArchivedInRange().stream().filter(isInRange).toList();
+        boolean closesGap = hasReportedEvent() && last > Math.max(after, getArchivedPosition());
+        if (merged.equals(archived) && !closesGap) {
+            return Optional.empty();
+        }
+        merged.stream().filter(Predicate.not(Set.copyOf(archived)::contains)).forEach(report::removeEffects);
+        archived.stream().filter(Predicate.not(Set.copyOf(merged)::contains)).forEach(report::addEffects);
+        archived.forEach(report::addIfCharge);
+        // Beyond its own operations, a log of another branch does not show what the shard has merged.
+        long correctedPosition = hasReportedEvent()
+                ? last
+                : Stream.concat(merged.stream(), archived.stream())
+                        .mapToLong(RecordedOperation::position)
+                        .reduce(after, Math::max);
+        return Optional.of(Correction.newBuilder()
+                .setAfterPosition(after)
+                .setLastPosition(correctedPosition)
+                .build());
+    }
+
+    /** Returns the position after which {@link #isMerged} is valid. */
+    private long getKnownAfterPosition() {
+        if (hasReportedEvent()) {
+            return 0;
+        }
+        boolean continuesHistory = hasLastOperation() || !hasArchivedOperation();
+        if (!continuesHistory || rebuild.getReportedEvent().getRecordedAtMs() == 0) {
+            return Long.MAX_VALUE;
+        }
+        return hasOtherReportedEvent() && rebuild.getReportedPosition() <= getArchivedPosition()
+                ? 0
+                : getArchivedPosition();
+    }
+
+    /** A log of another branch shares a prefix with the shard's, and records the rest only after that one has ended. */
+    private boolean isMerged(RecordedOperation recorded) {
+        return hasReportedEvent()
+                || recorded.recordedAtMs() <= rebuild.getReportedEvent().getRecordedAtMs();
+    }
+
+    private boolean hasReportedEvent() {
+        return page.findStamp(rebuild.getReportedPosition())
+                .filter(stamp ->
+                        stamp.getFingerprint() == rebuild.getReportedEvent().getFingerprint())
+                .isPresent();
+    }
+
+    private boolean hasOtherReportedEvent() {
+        return !hasReportedEvent()
+                && page.findStamp(rebuild.getReportedPosition()).isPresent();
+    }
+
+    private boolean hasLastOperation() {
+        EventStamp last = rebuild.getLastOperation();
+        return page.findStamp(last.getPosition())
+                .filter(stamp -> stamp.getRecordedAtMs() == last.getRecordedAtMs())
+                .isPresent();
+    }
+
+    private boolean hasArchivedOperation() {
+        long position = rebuild.getLastOperation().getPosition();
+        return position > 0 && Generations.isSameGeneration(position, rebuild.getReportedPosition());
+    }
+
+    private long getArchivedPosition() {
+        return rebuild.getSeed().getArchivedPosition();
+    }
+}

@@ -1,0 +1,96 @@
+package com.valmere.escrow.hub.archive.rebuild;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Compares a page of a surviving log with the store's archived history. The history has an operation if it has the same
+ * request under the same identity, at any position. Blocking; used once.
+ */
+final class PageComparison {
+    private final List<RecordedOperation> archivedInRange = new ArrayList<>();
+    private final Set<TillRequest> archivedRequests = new HashSet<>();
+    private final Set<Identity> archivedIdentities = new HashSet<>();
+    private final List<RecordedOperation> missingOperations = new ArrayList<>();
+    private final List<BlockHeader> prunedHeaders = new ArrayList<>();
+    private int prunedCount;
+
+    PageComparison(DecodedPage page, ArchiveStorage storage, List<Extent> extents) throws IOException {
+        Set<Identity> identities = page.operations().stream()
+                .map(recorded -> recorded.request().identity())
+                .collect(Collectors.toSet());
+        BlockHeader range = page.header();
+        for (Extent extent : extents) {
+            BlockHeader header = storage.readHeader(extent);
+            boolean overlapsPage = extent.afterPosition() < range.getLastPosition()
+                    && extent.lastPosition() > range.getAfterPosition();
+            if (header.getIsPruned()) {
+                prunedHeaders.add(header);
+            } else if (overlapsPage || identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+                storage.openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, range, identities));
+            }
+        }
+        page.operations().forEach(this::classifyOperation);
+    }
+
+    /** Returns the page's operations that the history lacks, in order. */
+    List<RecordedOperation> getMissingOperations() {
+        return missingOperations;
+    }
+
+    /** Returns the history's operations at the page's positions. */
+    List<RecordedOperation> getArchivedInRange() {
+        return archivedInRange;
+    }
+
+    long getPrunedPosition() {
+        return prunedHeaders.isEmpty() ? 0 : prunedHeaders.getLast().getLastPosition();
+    }
+
+    /** Returns how many of the page's operations count as archived because pruned history may have held them. */
+    int getPrunedCount() {
+        return prunedCount;
+    }
+
+    /** Returns how many missing operations have an identity under which the history has another request. */
+    long countReusedIdentities() {
+        return missingOperations.stream()
+                .filter(recorded ->
+                        archivedIdentities.contains(recorded.request().identity()))
+                .count();
+    }
+
+    private void addArchived(RecordedOperation archived, BlockHeader range, Set<Identity> identities) {
+        if (archived.position() > range.getAfterPosition() && archived.position() <= range.getLastPosition()) {
+            archivedInRange.add(archived);
+        }
+        if (identities.contains(archived.request().identity())) {
+            archivedRequests.add(archived.request());
+            archivedIdentities.add(archived.request().identity());
+        }
+    }
+
+    private void classifyOperation(RecordedOperation recorded) {
+        if (archivedRequests.contains(recorded.request())) {
+            return;
+        }
+        if (prunedHeaders.stream()
+                .anyMatch(pruned -> recorded.position() <= pruned.getLastPosition()
+                        && Block.mayContain(pruned, recorded.request().identity()))) {
+            prunedCount++;
+        } else {
+            missingOperations.add(recorded);
+        }
+    }
+}

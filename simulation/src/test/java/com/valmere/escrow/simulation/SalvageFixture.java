@@ -1,0 +1,126 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.cluster.restore.Salvage;
+import com.valmere.escrow.cluster.restore.StoppedLog;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.salvage.SurvivingLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** The faults and the checks of the salvage tests. Store 1 is the one that fails. */
+abstract class SalvageFixture extends ChainFixture {
+    static final List<Integer> STORES = List.of(1, 2, 3);
+    static final List<NodeId> STORE_NODES = ApiClient.getStoreNodes(1);
+    static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+    static final long UPLOAD_TIME_MS = 3_000;
+
+    final List<String> progressLines = new ArrayList<>();
+    final Salvage salvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, progressLines::add);
+
+    /** Runs {@code lostBranch}, and then, in a cut, {@code copyBranch} on a copy of the store from before it. */
+    void forkStore(Runnable lostBranch, Runnable copyBranch) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        lostBranch.run();
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreBackups(STORE_NODES, backups);
+        copyBranch.run();
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    SimulatedNetwork.Cut cutStore() {
+        return simulator.getNetwork().isolate(STORE_NODES::contains);
+    }
+
+    /** Returns the logs of the store's disks as they are now. */
+    List<StoppedLog> copyLogs() {
+        return STORE_NODES.stream()
+                .map(node -> {
+                    try {
+                        return new StoppedLog(
+                                node.toString(),
+                                SurvivingLog.replayDirectory(
+                                        simulator.getHost(node).getDisk().copy(), 1, SHARD_COUNT, LogSettings.DEFAULT));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .toList();
+    }
+
+    void rebuildStore(List<StoppedLog> logs) throws IOException {
+        STORE_NODES.forEach(this::destroyNode);
+        salvage.rebuildStores(List.of(1), logs);
+        cluster.startNewNodes(STORE_NODES);
+        simulator.runFor(SETTLE_TIME_MS);
+        runAudit("?book_gaps=1");
+    }
+
+    void destroyNode(NodeId node) {
+        simulator.getHost(node).crash();
+        simulator.getHost(node).wipeDisk();
+    }
+
+    List<NodeId> listHubNodes() {
+        return cluster.getNodeIds().stream()
+                .filter(node -> node.role() == NodeId.Role.HUB)
+                .toList();
+    }
+
+    List<String> listFindings() {
+        return salvage.diagnoseStores(STORES).stream()
+                .flatMap(Diagnosis::describeFindings)
+                .toList();
+    }
+
+    void salvageStore() {
+        salvage.restartStores(List.of(1), List.of());
+    }
+
+    Request createSale(long quantity) {
+        return createWrite(1, "/v1/sales", Map.of("lines", createLines(quantity)));
+    }
+
+    Request createCharge(long amount) {
+        return createWrite(1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", amount));
+    }
+
+    List<Long> listArchivedSequences() {
+        return callHub("GET", "/v1/stores/1/operations?limit=10000", null)
+                .get("operations")
+                .valueStream()
+                .filter(operation -> operation.get("till").asString().equals("t"))
+                .map(operation -> operation.get("sequence").asLong())
+                .toList();
+    }
+
+    /** Asserts that nothing is left to salvage, and that the history has each request that the test has created once. */
+    void assertRecovered(long expectedSold) {
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listArchivedSequences())
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(1, lastSequence).boxed().toList());
+        assertBalances(expectedSold);
+    }
+
+    void assertBalances(long expectedSold) {
+        assertThat(List.of("apple", "bread", "cheese"))
+                .map(sku -> callHub("GET", "/v1/items/" + sku, null).get("sold").asLong())
+                .containsOnly(expectedSold);
+        assertThat(listFindings()).isEmpty();
+        assertCleanAudit();
+    }
+}

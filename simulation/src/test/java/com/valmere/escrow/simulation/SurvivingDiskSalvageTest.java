@@ -1,0 +1,220 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.cluster.restore.StoppedLog;
+import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.hub.RestoreMarker;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The salvage of a forked node, a lone survivor, a found disk, and stores that are ahead of restored hubs. */
+class SurvivingDiskSalvageTest extends SalvageFixture {
+    @Test
+    void theBranchThatAForkedNodePreservesIsMergedAndThenDeleted() {
+        SimulatedNetwork.Cut cut = cutStore();
+        SimulatedHost intact = simulator.getHost(STORE_NODES.get(0));
+        SimulatedHost reverted = simulator.getHost(STORE_NODES.get(1));
+        sellItems(1, 1);
+        simulator.runFor(1_000);
+        SimulatedDisk volumeSnapshot = reverted.getDisk().copyBlockDevice();
+        simulator.getHost(STORE_NODES.get(2)).crash();
+        IntStream.range(0, 150).forEach(_ -> sellItems(1, 1));
+        intact.crash();
+        reverted.crash();
+        reverted.replaceDisk(volumeSnapshot);
+        simulator.runFor(1_000);
+        STORE_NODES.subList(1, 3).forEach(cluster::startNode);
+        sellItems(1, 1);
+        cluster.startNode(intact.getId());
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listFindings()).singleElement().asString().contains("store-1-1 preserves");
+        assertThat(countUnmergedOperations(intact.getId())).isEqualTo(150);
+
+        salvageStore();
+
+        assertRecovered(152);
+        assertThat(countUnmergedOperations(intact.getId())).isZero();
+    }
+
+    @Test
+    void aStoreContinuesFromItsOnlyDisk() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        destroyNode(STORE_NODES.get(2));
+        sellItems(1, 20);
+
+        recoverFromSurvivor(STORE_NODES.getFirst());
+        cut.heal();
+
+        sellItems(1, 1);
+        assertRecovered(21);
+    }
+
+    @Test
+    void aShardContinuesFromItsOnlyDiskAlthoughThatOneLags() throws IOException {
+        NodeId survivor = NodeId.ofHub(3, Skus.getShard("apple", SHARD_COUNT));
+        simulator.getHost(survivor).crash();
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 5_000);
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        recoverFromSurvivor(survivor);
+        assertThat(listFindings()).anyMatch(finding -> finding.startsWith("store 1 is ahead of the hubs"));
+        salvage.restartStores(STORES, List.of());
+
+        sellItems(1, 4_000);
+        assertRecovered(9_000);
+    }
+
+    @Test
+    void aDiskThatIsFoundAfterARebuildFillsTheBookedGap() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut filter = blockUploads();
+        sellItems(1, 10);
+        client.await(createCharge(7));
+        postOperation(1, "/v1/gift-cards", Map.of("amount", 500));
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        sellItems(1, 100);
+        client.await(createCharge(8));
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        filter.heal();
+        cut.heal();
+        rebuildStore(List.of());
+
+        salvage.restartStores(List.of(1), logs);
+        runAudit("?book_gaps=1");
+
+        assertRecovered(111);
+        assertThat(supplierRequestCount).isEqualTo(2);
+    }
+
+    @Test
+    void theDiskOfARetiredStoreIsSalvagedInSeveralPages() {
+        cutStore();
+        postOperation(1, "/v1/deliveries", Map.of("lines", createLines(2_100)));
+        IntStream.range(0, 2_100).forEach(_ -> sellItems(1, 1));
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+        salvage.rebuildStores(List.of(1), List.of());
+
+        salvage.rebuildStores(List.of(1), logs);
+
+        assertRecovered(2_100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hubsWhoseBackupPrecedesARestartRegainEverySale(boolean isRebuilt) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        sellItems(1, 1);
+        List<StoppedLog> discardedLogs = isRebuilt ? copyLogs() : List.of();
+        if (isRebuilt) {
+            rebuildStore(discardedLogs);
+        } else {
+            salvageStore();
+        }
+        sellItems(1, 10);
+        client.await(createCharge(7));
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<String> expectedKeys = listChargeKeys();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 100);
+        assertThat(listFindings()).anyMatch(finding -> finding.startsWith("store 1 is ahead of the hubs"));
+
+        salvage.restartStores(STORES, discardedLogs);
+
+        assertRecovered(111);
+        assertThat(listChargeKeys()).hasSize(1).isEqualTo(expectedKeys);
+    }
+
+    @Test
+    void aSaleFromBeforeARestartIsReplayedAndVoided() {
+        Request sale = createSale(5);
+        JsonNode receipt = client.await(sale);
+
+        salvageStore();
+
+        assertThat(client.await(sale)).isEqualTo(receipt);
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1)));
+        assertRecovered(0);
+    }
+
+    @Test
+    void aCutOffStoreIsNotFenced() {
+        cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThatThrownBy(this::salvageStore).hasMessageContaining("store 1 did not reach a hub");
+
+        assertThat(listFindings()).isEmpty();
+    }
+
+    @Test
+    void aStoreInAnElectionHasAQuorumAndAStoppedOneHasNone() {
+        ApiClient.getStoreNodes(2).forEach(node -> simulator.getHost(node).crash());
+        STORE_NODES.stream()
+                .filter(node -> client.await(Request.ofGet(List.of(node), "/v1/status"))
+                        .get("is_leader")
+                        .asBoolean())
+                .findFirst()
+                .map(simulator::getHost)
+                .orElseThrow()
+                .losePower();
+
+        assertThat(salvage.diagnoseStores(STORES)).map(Diagnosis::hasQuorum).containsExactly(true, false, true);
+    }
+
+    private void recoverFromSurvivor(NodeId survivor) throws IOException {
+        survivor.getGroupMembers().stream()
+                .filter(node -> !node.equals(survivor))
+                .forEach(this::destroyNode);
+        SimulatedHost host = simulator.getHost(survivor);
+        simulator.runFor(SETTLE_TIME_MS);
+        if (survivor.role() == NodeId.Role.STORE) {
+            assertThat(listFindings()).singleElement().asString().contains("has no quorum");
+        } else {
+            DirectoryReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
+            RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
+        }
+        host.crash();
+        RaftReplicaFactory.promoteDisk(host.getDisk(), survivor);
+        survivor.getGroupMembers().forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private int countUnmergedOperations(NodeId node) {
+        int count = 0;
+        for (JsonNode next = Json.MAPPER.readTree("0"); !next.isNull(); ) {
+            JsonNode page = client.await(Request.ofGet(List.of(node), "/v1/unmerged-operations?after=" + next));
+            count += page.get("operations").size();
+            next = page.get("next");
+        }
+        return count;
+    }
+
+    private List<String> listChargeKeys() {
+        return callHub("GET", "/v1/external-actions", null).findValuesAsString("idempotency_key");
+    }
+}

@@ -1,0 +1,59 @@
+package com.valmere.escrow.store.salvage;
+
+import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.store.state.StoreState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The state of a store's log, as the API returns it for a comparison with the hubs.
+ *
+ * @param startPosition a report can start here or later
+ * @param minArchivedPosition the store can continue an archived history that ends here or later
+ * @param isDiverged whether the store has found that the hubs have events which its log lacks
+ * @param sessions in shard order
+ * @param stamps the log's events at the requested positions
+ */
+public record LogSummary(
+        long position,
+        long startPosition,
+        long minArchivedPosition,
+        boolean hasConnected,
+        boolean isSuperseded,
+        boolean isSealed,
+        boolean isDiverged,
+        List<SessionSummary> sessions,
+        List<Stamp> stamps) {
+    public record SessionSummary(long epoch, long appliedDirective) {}
+
+    public record Stamp(long position, int fingerprint, long recordedAtMs) {}
+
+    static LogSummary of(StoreState state, List<EventStamp> stamps) {
+        long startPosition = state.getLog().createReader().getStartPosition();
+        StoreSeed seed = state.getSeed();
+        return new LogSummary(
+                state.getLog().getPosition(),
+                startPosition,
+                startPosition == seed.getPosition() ? seed.getArchivedPosition() : startPosition,
+                state.hasConnected(),
+                state.isSuperseded(),
+                state.isSealed(),
+                state.getDivergence().getLastPosition() > 0,
+                IntStream.rangeClosed(1, state.getShardCount())
+                        .mapToObj(shard -> new SessionSummary(
+                                state.getSession(shard).getEpoch(),
+                                state.getSession(shard).getAppliedDirective()))
+                        .toList(),
+                stamps.stream()
+                        .map(stamp -> new Stamp(stamp.getPosition(), stamp.getFingerprint(), stamp.getRecordedAtMs()))
+                        .toList());
+    }
+
+    public Optional<Stamp> findStamp(long stampPosition) {
+        return stamps.stream()
+                .filter(stamp -> stamp.position() == stampPosition)
+                .findAny();
+    }
+}

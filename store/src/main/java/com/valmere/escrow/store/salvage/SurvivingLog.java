@@ -1,0 +1,164 @@
+package com.valmere.escrow.store.salvage;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.wire.Divergence;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.wire.LogPage;
+import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.StoppedReplica;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.log.LogReader;
+import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.state.Catalog;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.wire.LogRecord;
+import com.valmere.escrow.store.wire.SegmentSummary;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One event log as it was at one moment, in the form that a salvage needs. Blocking and thread-safe. */
+public final class SurvivingLog {
+    private static final int MAX_PAGE_EVENT_COUNT = 2_000;
+    private static final int MAX_PAGE_SIZE_BYTES = 384 << 10;
+
+    /**
+     * A page as the API returns it.
+     *
+     * @param logId names the log in {@code StoreSeed.salvaged_log_ids}
+     * @param page a {@link LogPage} in Base64, or null after the log's end
+     */
+    public record Page(String logId, @Nullable String page) {}
+
+    private final int store;
+    private final LogReader reader;
+    private final Catalog catalog;
+    private final int[] itemCountByShard;
+    private final Divergence divergence;
+    private final long confirmedPosition;
+
+    /** Call it on the thread that owns {@code state}. */
+    SurvivingLog(int store, StoreState state) {
+        this.store = store;
+        this.reader = state.getLog().createSalvageReader();
+        this.catalog = state.getCatalog();
+        this.itemCountByShard = IntStream.rangeClosed(1, state.getShardCount())
+                .map(catalog::getItemCount)
+                .toArray();
+        this.divergence = state.getDivergence();
+        this.confirmedPosition =
+                Math.max(state.getArchivedPosition(), state.getSeed().getPosition());
+    }
+
+    /**
+     * Replays the data directory of a stopped node, or a preserved one. The result includes the entries that the node did
+     * not know to be committed, because they may have been acknowledged.
+     *
+     * @throws IOException also if the directory is damaged
+     */
+    public static SurvivingLog replayDirectory(Disk disk, int store, int shardCount, LogSettings settings)
+            throws IOException {
+        LogFiles files = new LogFiles(disk.openDirectory(Replica.STATE_DIRECTORY), settings, _ -> {});
+        StoreStateMachine stateMachine = new StoreStateMachine(store, shardCount, files);
+        try (StoppedReplica replica = new StoppedReplica(disk)) {
+            replica.replayLog(stateMachine);
+            return new SurvivingLog(store, stateMachine.getState());
+        } catch (CorruptStateException e) {
+            throw new IOException(e.getMessage(), e);
+        } finally {
+            if (stateMachine.hasState()) {
+                stateMachine.getState().getLog().closeLog();
+            }
+        }
+    }
+
+    public int getStore() {
+        return store;
+    }
+
+    /** Returns the first page after {@code afterPosition}, with the log's events at {@code stampPositions}. */
+    public Page readPage(long afterPosition, List<Long> stampPositions) throws IOException {
+        SegmentSummary segment = reader.findSegmentAfter(afterPosition).orElse(null);
+        if (segment == null) {
+            return new Page(reader.readLogId(), null);
+        }
+        List<LogRecord> records =
+                readRecords(Math.max(afterPosition, segment.getStartPosition()), segment.getEndPosition());
+        BlockEncoder encoder = new BlockEncoder(store, records.getFirst().getPosition() - 1);
+        LongSortedSet itemKeys = new LongAVLTreeSet();
+        for (LogRecord record : records) {
+            RequestCodec.decodeAccepted(record).ifPresent(recorded -> {
+                encoder.add(recorded);
+                recorded.getLines().forEach(line -> itemKeys.add(line.itemKey()));
+            });
+        }
+        long lastPosition = records.getLast().getPosition();
+        LogPage.Builder page = LogPage.newBuilder()
+                .setBlock(encoder.finish(lastPosition).getBytes())
+                .addAllStamps(readStamps(stampPositions));
+        itemKeys.longStream()
+                .filter(this::hasItem)
+                .forEach(key -> page.addItemKeys(key).addSkus(catalog.getSku(key)));
+        if (divergence.getLastPosition() > 0 && lastPosition == reader.getEndPosition()) {
+            page.setDivergence(divergence);
+        }
+        return new Page(
+                reader.readLogId(),
+                Base64.getEncoder().encodeToString(page.build().toByteArray()));
+    }
+
+    List<EventStamp> readStamps(List<Long> positions) throws IOException {
+        List<EventStamp> stamps = new ArrayList<>();
+        for (long position : positions) {
+            reader.readStamp(position).ifPresent(stamps::add);
+        }
+        return stamps;
+    }
+
+    /** Returns the first {@code limit} accepted operations after {@code afterPosition}. */
+    List<RecordedOperation> readOperations(long afterPosition, int limit) throws IOException {
+        List<RecordedOperation> operations = new ArrayList<>();
+        reader.scanRecords(Math.max(afterPosition, reader.getStartPosition()), reader.getEndPosition(), record -> {
+            RequestCodec.decodeAccepted(record).ifPresent(operations::add);
+            return operations.size() < limit;
+        });
+        return operations;
+    }
+
+    /** Returns a position through which the hubs have confirmed the log's history. */
+    long getConfirmedPosition() {
+        return confirmedPosition;
+    }
+
+    String getSku(long itemKey) {
+        return catalog.getSku(itemKey);
+    }
+
+    /** A store that has just restarted has its earlier records, but no catalog yet. */
+    private boolean hasItem(long key) {
+        return Keys.getItemIndex(key, itemCountByShard.length)
+                < itemCountByShard[Keys.getShard(key, itemCountByShard.length) - 1];
+    }
+
+    private List<LogRecord> readRecords(long afterPosition, long lastPosition) throws IOException {
+        List<LogRecord> records = new ArrayList<>();
+        int[] sizeBytes = {0};
+        reader.scanRecords(afterPosition, Math.min(lastPosition, afterPosition + MAX_PAGE_EVENT_COUNT), record -> {
+            records.add(record);
+            sizeBytes[0] += record.getSerializedSize();
+            return sizeBytes[0] < MAX_PAGE_SIZE_BYTES;
+        });
+        return records;
+    }
+}
