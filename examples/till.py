@@ -13,6 +13,7 @@ import sqlite3
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from dataclasses import dataclass
 from typing import Any
@@ -21,6 +22,14 @@ Json = dict[str, Any]
 
 ATTEMPT_TIMEOUT_S = 2.0  # A sale may wait 1 s for a borrow.
 RETRY_DELAY_S = 0.05
+# The path and the reason of each value of --stock.
+STOCK_OPERATIONS = {
+    "delivery": ("/v1/deliveries", None),
+    "write-off": ("/v1/write-offs", None),
+    "transfer-in": ("/v1/deliveries", "transfer"),
+    "transfer-out": ("/v1/write-offs", "transfer"),
+    "count": ("/v1/counts", None),
+}
 
 
 @dataclass(frozen=True)
@@ -42,24 +51,30 @@ class Store:
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._timeout_s = timeout_s
 
-    def post_request(self, path: str, body: Json) -> Response:
+    def send_request(self, path: str, body: Json | None = None) -> Response:
+        """Sends a POST of `body`, or a GET if it is None."""
         deadline = time.monotonic() + self._timeout_s
-        while (response := self.post_once(path, body)) is None:
+        while (response := self.send_once(path, body)) is None:
             if time.monotonic() > deadline:
-                raise TimeoutError(f"the outcome of sequence {body['sequence']} is unknown")
+                if body is None:
+                    raise TimeoutError(f"no node answered GET {path}")
+                raise TimeoutError(
+                    f"the outcome of sequence {body['sequence']} is unknown; it is sent again at the next start"
+                )
             time.sleep(RETRY_DELAY_S)
         return response
 
-    def post_once(self, path: str, body: Json) -> Response | None:
+    def send_once(self, path: str, body: Json | None) -> Response | None:
         """Returns None, and moves to the next node, if the outcome is unknown."""
-        request = urllib.request.Request(self._node_url + path, json.dumps(body).encode(), self._headers)
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(self._node_url + path, data, self._headers)
         try:
             try:
                 reply = urllib.request.urlopen(request, timeout=ATTEMPT_TIMEOUT_S)
             except urllib.error.HTTPError as error_reply:
                 reply = error_reply
             with reply:
-                if reply.status != 429 and reply.status < 500:
+                if reply.status not in (408, 429) and reply.status < 500:
                     return Response(reply.status, json.loads(reply.read() or "{}"))
         except (OSError, http.client.HTTPException):
             pass
@@ -88,7 +103,7 @@ class Till:
         return [self._send_write(sequence, path, json.loads(fields)) for sequence, path, fields in rows]
 
     def _send_write(self, sequence: int, path: str, fields: Json) -> Response:
-        response = self._store.post_request(path, {"till": self._name, "sequence": sequence, **fields})
+        response = self._store.send_request(path, {"till": self._name, "sequence": sequence, **fields})
         # A rejected token says nothing about an earlier attempt, so the write stays pending.
         if response.status not in (401, 403):
             self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
@@ -98,35 +113,64 @@ class Till:
 def describe_response(response: Response) -> str:
     body = response.body
     if response.is_accepted:
-        return f"{body['type']} {body['sequence']} accepted while {body['mode']}"
+        found_lines = [f", found {line['quantity']} of {line['sku']}" for line in body.get("found_lines", [])]
+        return f"{body['type']} {body['sequence']} accepted while {body['mode']}{''.join(found_lines)}"
     short_lines = [
         f"{line['sku']} has {line['available']} of {line['requested']}" for line in body.get("short_lines", [])
     ]
-    return f"{body['code']}: {', '.join(short_lines) or body['detail']}"
+    cause = f" ({body['cause']})" if "cause" in body else ""
+    return f"{body['code']}{cause}: {', '.join(short_lines) or body['detail']}"
 
 
-def run_checkout(store: Store, till: Till, arguments: argparse.Namespace) -> bool:
+def submit_and_print(till: Till, path: str, **fields: Any) -> Response:
+    """Omits the `fields` that are None."""
+    response = till.submit_write(path, {name: value for name, value in fields.items() if value is not None})
+    print(describe_response(response))
+    return response
+
+
+def run_checkout(store: Store, till: Till, arguments: argparse.Namespace) -> Response:
     sale: Json = {"lines": arguments.lines}
     if arguments.account:
         sale["account"] = arguments.account
-    store.post_once("/v1/prefetch", sale)
-    sale |= {"earn_points": arguments.earn, "redeem_points": arguments.redeem}
+    store.send_once("/v1/prefetch", sale)
+    sale |= {"earn_points": arguments.earn, "redeem_points": arguments.redeem, "gift_card": arguments.gift_card}
 
-    response = till.submit_write("/v1/sales", sale)
-    print(describe_response(response))
-    if arguments.book_found_stock and response.body.get("code") == "insufficient_stock":
-        found_lines = [
-            {"sku": line["sku"], "quantity": line["requested"] - line["available"]}
-            for line in response.body["short_lines"]
-        ]
-        print(describe_response(till.submit_write("/v1/deliveries", {"lines": found_lines, "reason": "found"})))
-        response = till.submit_write("/v1/sales", sale)
-        print(describe_response(response))
+    response = submit_and_print(till, "/v1/sales", **sale, goods_in_hand=arguments.goods_in_hand)
+    if response.body.get("code") == "upgrade_incomplete":
+        response = submit_and_print(till, "/v1/sales", **sale)
+    elif response.body.get("cause") == "borrow_timeout":
+        response = submit_and_print(till, "/v1/sales", **sale, goods_in_hand=arguments.goods_in_hand)
     if response.is_accepted and arguments.decline_payment:
         original = {"till": response.body["till"], "sequence": response.body["sequence"]}
-        response = till.submit_write("/v1/voids", {"original": original})
-        print(describe_response(response))
-    return response.is_accepted
+        response = submit_and_print(till, "/v1/voids", original=original)
+    return response
+
+
+def run_operation(store: Store, till: Till, arguments: argparse.Namespace) -> Response:
+    if arguments.return_of:
+        return submit_and_print(
+            till,
+            "/v1/returns",
+            lines=arguments.lines,
+            original=arguments.return_of,
+            account=arguments.account,
+            reverse_points=arguments.earn,
+            restore_points=arguments.redeem,
+            gift_card=arguments.gift_card,
+        )
+    if arguments.stock:
+        path, reason = STOCK_OPERATIONS[arguments.stock]
+        return submit_and_print(till, path, lines=arguments.lines, reason=reason)
+    return run_checkout(store, till, arguments)
+
+
+def print_item(store: Store, sku: str) -> bool:
+    """Returns whether the store has the item."""
+    response = store.send_request("/v1/items/" + urllib.parse.quote(sku, safe=""))
+    fields = [f"{name} {json.dumps(response.body.get(name))}" for name in ("stock", "slice", "slice_if_cut")]
+    print(f"{sku}: {', '.join(fields)}" if response.status == 200 else describe_response(response))
+    return response.status == 200
 
 
 def parse_line(text: str) -> Json:
@@ -134,30 +178,54 @@ def parse_line(text: str) -> Json:
     return {"sku": sku, "quantity": int(quantity)}
 
 
-def main() -> int:
+def parse_gift_card(text: str) -> Json:
+    code, amount = text.split("=")
+    return {"code": code, "amount": int(amount)}
+
+
+def parse_original(text: str) -> Json:
+    store, identity = text.split("/", 1)
+    till, sequence = identity.rsplit("/", 1)
+    return {"store": int(store), "till": till, "sequence": int(sequence)}
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", required=True, help="the URLs of the store's nodes, separated by commas")
     parser.add_argument("--till", required=True)
     parser.add_argument("--journal", required=True, help="the file that keeps this till's counter and pending writes")
     parser.add_argument("--timeout-s", type=float, default=10)
     parser.add_argument("--account")
-    parser.add_argument("--earn", type=int, default=0)
-    parser.add_argument("--redeem", type=int, default=0)
-    parser.add_argument("--book-found-stock", action="store_true", help="the goods of a short line are in the basket")
-    parser.add_argument("--decline-payment", action="store_true")
+    parser.add_argument("--earn", type=int, help="the points that the sale earns, or that the return deducts")
+    parser.add_argument("--redeem", type=int, help="the points that the sale redeems, or that the return refunds")
+    parser.add_argument("--gift-card", type=parse_gift_card, metavar="CODE=AMOUNT", help="the payment, or its refund")
+    parser.add_argument(
+        "--goods-in-hand", "--book-found-stock", action="store_const", const=True, help="the customer holds the goods"
+    )
+    operation = parser.add_mutually_exclusive_group()
+    operation.add_argument("--decline-payment", action="store_true", help="void the sale")
+    operation.add_argument("--return-of", type=parse_original, metavar="STORE/TILL/SEQUENCE", help="book a return")
+    operation.add_argument("--stock", choices=STOCK_OPERATIONS, help="book this instead of a sale")
+    parser.add_argument("--show-item", metavar="SKU", help="print the item's record and slices at the end")
     parser.add_argument("lines", nargs="*", type=parse_line, metavar="SKU=QUANTITY")
     arguments = parser.parse_args()
     if "ESCROW_TOKEN" not in os.environ:
         parser.error("set ESCROW_TOKEN to the store's till token")
+    return arguments
 
+
+def main() -> int:
+    arguments = parse_arguments()
     store = Store(arguments.nodes.split(","), os.environ["ESCROW_TOKEN"], arguments.timeout_s)
     till = Till(arguments.till, store, arguments.journal)
     try:
         for response in till.resend_pending_writes():
             print("recovered:", describe_response(response))
-        return 0 if not arguments.lines or run_checkout(store, till, arguments) else 1
+        if (arguments.lines or arguments.return_of) and not run_operation(store, till, arguments).is_accepted:
+            return 1
+        return 0 if not arguments.show_item or print_item(store, arguments.show_item) else 1
     except TimeoutError as error:
-        print(f"{error}; it is sent again at the next start", file=sys.stderr)
+        print(error, file=sys.stderr)
         return 1
 
 

@@ -1,9 +1,13 @@
 package com.valmere.escrow.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a till asks its store to do. Amounts are in minor units. */
+/**
+ * What a till asks its store to do. Amounts are in minor units. {@code goodsInHand} and {@code restorePoints} are sent
+ * only when set, because a store of release 0.1.0 rejects them.
+ */
 public sealed interface Operation {
     /** All or nothing. Start from {@link #of}. */
     record Sale(
@@ -11,18 +15,33 @@ public sealed interface Operation {
             @Nullable String account,
             long earnPoints,
             long redeemPoints,
-            @Nullable GiftCardPayment giftCard)
+            @Nullable GiftCardPayment giftCard,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean goodsInHand)
             implements Operation {
+        public Sale(
+                List<Line> lines,
+                @Nullable String account,
+                long earnPoints,
+                long redeemPoints,
+                @Nullable GiftCardPayment giftCard) {
+            this(lines, account, earnPoints, redeemPoints, giftCard, false);
+        }
+
         public static Sale of(List<Line> lines) {
             return new Sale(List.copyOf(lines), null, 0, 0, null);
         }
 
         public Sale withPoints(String memberAccount, long earned, long redeemed) {
-            return new Sale(lines, memberAccount, earned, redeemed, giftCard);
+            return new Sale(lines, memberAccount, earned, redeemed, giftCard, goodsInHand);
         }
 
         public Sale withGiftCard(String code, long amount) {
-            return new Sale(lines, account, earnPoints, redeemPoints, new GiftCardPayment(code, amount));
+            return new Sale(lines, account, earnPoints, redeemPoints, new GiftCardPayment(code, amount), goodsInHand);
+        }
+
+        /** States that the customer holds the goods, so the store books what it cannot obtain as found stock. */
+        public Sale withGoodsInHand() {
+            return new Sale(lines, account, earnPoints, redeemPoints, giftCard, true);
         }
     }
 
@@ -35,23 +54,46 @@ public sealed interface Operation {
             @Nullable String account,
             long reversePoints,
             boolean restock,
-            @Nullable OriginalSale original)
+            @Nullable OriginalSale original,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long restorePoints,
+            @Nullable GiftCardPayment giftCard)
             implements Operation {
+        public Return(
+                List<Line> lines,
+                @Nullable String account,
+                long reversePoints,
+                boolean restock,
+                @Nullable OriginalSale original) {
+            this(lines, account, reversePoints, restock, original, 0, null);
+        }
+
         public static Return of(List<Line> lines) {
             return new Return(List.copyOf(lines), null, 0, true, null);
         }
 
         public Return withOriginal(int store, Identity sale) {
-            return new Return(
-                    lines, account, reversePoints, restock, new OriginalSale(store, sale.till(), sale.sequence()));
+            OriginalSale originalSale = new OriginalSale(store, sale.till(), sale.sequence());
+            return new Return(lines, account, reversePoints, restock, originalSale, restorePoints, giftCard);
         }
 
+        /** Deducts points that the sale earned. */
         public Return withReversedPoints(String memberAccount, long points) {
-            return new Return(lines, memberAccount, points, restock, original);
+            return new Return(lines, memberAccount, points, restock, original, restorePoints, giftCard);
+        }
+
+        /** Refunds points that the sale redeemed. Requires {@link #withOriginal}. */
+        public Return withRestoredPoints(String memberAccount, long points) {
+            return new Return(lines, memberAccount, reversePoints, restock, original, points, giftCard);
+        }
+
+        /** Refunds what the sale paid with the card. Requires {@link #withOriginal}. */
+        public Return withGiftCard(String code, long amount) {
+            return new Return(
+                    lines, account, reversePoints, restock, original, restorePoints, new GiftCardPayment(code, amount));
         }
 
         public Return withoutRestock() {
-            return new Return(lines, account, reversePoints, false, original);
+            return new Return(lines, account, reversePoints, false, original, restorePoints, giftCard);
         }
     }
 
@@ -60,13 +102,33 @@ public sealed interface Operation {
             return new Delivery(List.copyOf(lines), "delivery");
         }
 
-        /** Books goods that are on the shelf but not in the ledger. A partitioned store refuses it. */
+        /**
+         * Adds stock to the ledger, whatever it has already. For a short line use {@link Sale#withGoodsInHand}, and for
+         * a wrong record a {@link Count}. A partitioned store refuses it.
+         */
         public static Delivery ofFoundStock(List<Line> lines) {
             return new Delivery(List.copyOf(lines), "found");
         }
+
+        /** Receives goods that another store sent with {@link WriteOff#ofTransfer}. */
+        public static Delivery ofTransfer(List<Line> lines) {
+            return new Delivery(List.copyOf(lines), "transfer");
+        }
     }
 
-    record WriteOff(List<Line> lines) implements Operation {}
+    record WriteOff(List<Line> lines, @Nullable String reason) implements Operation {
+        public WriteOff(List<Line> lines) {
+            this(lines, null);
+        }
+
+        /** Sends goods to another store. */
+        public static WriteOff ofTransfer(List<Line> lines) {
+            return new WriteOff(List.copyOf(lines), "transfer");
+        }
+    }
+
+    /** Sets the store's stock records. Each quantity is what lies in the store, and may be 0. */
+    record Count(List<Line> lines) implements Operation {}
 
     record AccountSignup(String account) implements Operation {}
 

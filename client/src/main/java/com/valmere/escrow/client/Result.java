@@ -14,13 +14,15 @@ public sealed interface Result {
      *
      * @param position the operation's index in the store's history
      * @param giftCardCode the code of the card that a gift-card issue created
+     * @param foundLines what a sale with goods in hand booked as found stock
      */
     record Accepted(
             int store,
             long position,
             Instant recordedAt,
             Mode mode,
-            @JsonProperty("code") @Nullable String giftCardCode)
+            @JsonProperty("code") @Nullable String giftCardCode,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Line> foundLines)
             implements Result {
         /** Omits the code, which is as good as money. */
         @Override
@@ -34,12 +36,15 @@ public sealed interface Result {
      *
      * @param code a stable reason, such as {@code insufficient_stock}
      * @param shortLines for {@code insufficient_stock}, the items that were short
+     * @param cause of the first shortage; null unless the code is {@code insufficient_*} and the store is upgraded
      */
     record Refused(
             String code,
             String detail,
             Mode mode,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<ShortLine> shortLines) implements Result {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<ShortLine> shortLines,
+            @Nullable ShortageCause cause)
+            implements Result {}
 
     /** The store no longer has the outcome, and did not apply the request now. The hubs have its record. */
     record Expired() implements Result {}
@@ -48,5 +53,9 @@ public sealed interface Result {
     record Unknown(String reason) implements Result {}
 
     /** {@code available} is what the store could obtain. */
-    record ShortLine(String sku, long requested, long available) {}
+    record ShortLine(
+            String sku,
+            long requested,
+            long available,
+            @Nullable ShortageCause cause) {}
 }

@@ -90,8 +90,16 @@ public final class TillClient {
 
     /** Returns what the store may sell of an item without a borrow, or empty if it has no such item. */
     public Optional<Long> findItemSlice(String sku) {
+        return findItem(sku).map(Item::slice);
+    }
+
+    public Optional<Item> findItem(String sku) {
         return parseBody(requireResponse("/v1/items/" + encodeSegment(sku), null))
-                .map(body -> body.required("slice").longValue());
+                .map(body -> {
+                    // A store of release 0.1.0 has the same slice in every mode.
+                    ((ObjectNode) body).putIfAbsent("slice_if_cut", body.required("slice"));
+                    return MAPPER.treeToValue(body, Item.class);
+                });
     }
 
     public Optional<Balance> findAccount(String account) {
@@ -162,6 +170,7 @@ public final class TillClient {
             case Operation.Return _ -> "/v1/returns";
             case Operation.Delivery _ -> "/v1/deliveries";
             case Operation.WriteOff _ -> "/v1/write-offs";
+            case Operation.Count _ -> "/v1/counts";
             case Operation.AccountSignup _ -> "/v1/accounts";
             case Operation.GiftCardIssue _ -> "/v1/gift-cards";
             case Operation.SupplierCharge _ -> "/v1/supplier-charges";

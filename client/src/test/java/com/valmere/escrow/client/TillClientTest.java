@@ -26,7 +26,7 @@ class TillClientTest {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
     private static final Identity IDENTITY = new Identity("7", 3);
     private static final Operation SALE = Operation.Sale.of(List.of(new Line("milk", 2)));
-    private static final Result ACCEPTED = new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, null);
+    private static final Result ACCEPTED = new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, null, List.of());
     private static final HttpHandler ACCEPT = createHandler(201, """
             {"store":1,"position":9,"recorded_at":"1970-01-01T00:00:00Z","mode":"connected","added_later":true}""");
     private static final HttpHandler STAY_SILENT = _ -> {};
@@ -111,10 +111,28 @@ class TillClientTest {
     }
 
     @Test
+    void storeOfThePreviousReleaseGetsNoNewFieldAndNeedsToSendNone() throws IOException {
+        TillClient writer = createClient(LONG_TIMEOUT, createHandler(409, """
+                {"code":"insufficient_stock","detail":"","mode":"connected",
+                 "short_lines":[{"sku":"milk","requested":2,"available":1}]}"""));
+        TillClient reader = createClient(LONG_TIMEOUT, createHandler(200, """
+                {"sku":"milk","slice":4,"mode":"connected"}"""));
+
+        writer.submit(IDENTITY, Operation.Return.of(List.of()));
+        writer.submit(IDENTITY, new Operation.WriteOff(List.of()));
+        Result.Refused refusal = (Result.Refused) writer.submit(IDENTITY, SALE);
+
+        assertThat(String.join("", receivedBodies))
+                .doesNotContain("goods_in_hand", "restore_points", "gift_card", "reason");
+        assertThat(refusal.shortLines()).containsExactly(new Result.ShortLine("milk", 2, 1, null));
+        assertThat(reader.findItem("milk")).contains(new Item("milk", 4, 4, null, Mode.CONNECTED));
+    }
+
+    @Test
     void giftCardCodesStayOutOfLogs() {
         assertThat(Operation.Sale.of(List.of()).withGiftCard("SECRET", 5).toString())
                 .doesNotContain("SECRET");
-        assertThat(new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, "SECRET").toString())
+        assertThat(new Result.Accepted(1, 9, Instant.EPOCH, Mode.CONNECTED, "SECRET", List.of()).toString())
                 .doesNotContain("SECRET");
     }
 

@@ -91,7 +91,7 @@ class DocumentationTest {
     }
 
     @Test
-    void thePythonSnippetVoidsASaleAndBooksFoundStock(TestChain chain) {
+    void thePythonSnippetVoidsASaleAndSellsGoodsInHand(TestChain chain) {
         String cheese = chain.createItem(500_000);
         String kettle = chain.createItem(3);
         String script = replaceAll(
@@ -109,9 +109,8 @@ class DocumentationTest {
                 .containsExactly(
                         "sale 1 accepted while connected",
                         "void 2 accepted while connected",
-                        "insufficient_stock: " + kettle + " has 3 of 4",
-                        "delivery 4 accepted while connected",
-                        "sale 5 accepted while connected");
+                        "sale 3 accepted while connected, found 1 of " + kettle,
+                        "count 4 accepted while connected");
     }
 
     private static String replaceAll(String snippet, Map<String, String> replacements) {

@@ -10,12 +10,14 @@ import com.valmere.escrow.client.Operation;
 import com.valmere.escrow.client.Operation.Sale;
 import com.valmere.escrow.client.Request;
 import com.valmere.escrow.client.Result;
+import com.valmere.escrow.client.ShortageCause;
 import com.valmere.escrow.client.StoreException;
 import com.valmere.escrow.client.TillClient;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Waits;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +93,34 @@ class TillIntegrationTest {
     }
 
     @Test
+    void javaClientKeepsStockRecordsAndRefundsPayments() {
+        String sku = chain.createItem(5);
+        String account = chain.createAccount(100, STORE);
+        String code = requireAccepted(new Operation.GiftCardIssue(500)).giftCardCode();
+        assertThat(client.findItem(sku).orElseThrow().stock()).isNull();
+
+        Result.Accepted receipt = requireAccepted(Sale.of(List.of(new Line(sku, 7)))
+                .withGoodsInHand()
+                .withPoints(account, 0, 40)
+                .withGiftCard(code, 200));
+        requireAccepted(Operation.Return.of(List.of(new Line(sku, 1)))
+                .withGiftCard(code, 50)
+                .withRestoredPoints(account, 10)
+                .withOriginal(STORE, new Identity(till, lastSequence)));
+        requireAccepted(new Operation.Count(List.of(new Line(sku, 20))));
+        requireAccepted(Operation.Delivery.ofTransfer(List.of(new Line(sku, 6))));
+        requireAccepted(Operation.WriteOff.ofTransfer(List.of(new Line(sku, 2))));
+        chain.waitUntilMerged(STORE);
+
+        assertThat(receipt.foundLines()).containsExactly(new Line(sku, 2));
+        assertThat(client.findAccount(account).orElseThrow().balance()).isEqualTo(70);
+        assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(350);
+        assertThat(client.findItem(sku).orElseThrow().stock()).isEqualTo(24);
+        Waits.waitUntilAsserted(() ->
+                assertThat(client.findItem(sku).orElseThrow().sliceIfCut()).isGreaterThanOrEqualTo(24));
+    }
+
+    @Test
     void javaClientKeepsOutcomesThroughAFailover() throws IOException {
         String sku = chain.createItem(5);
         Request sale =
@@ -106,7 +137,8 @@ class TillIntegrationTest {
         assertThat(client.findOutcome(new Identity(till, 3))).isEmpty();
         assertThat(refused).isInstanceOfSatisfying(Result.Refused.class, refusal -> {
             assertThat(refusal.mode()).isEqualTo(Mode.CONNECTED);
-            assertThat(refusal.shortLines()).containsExactly(new Result.ShortLine(sku, 5, 0));
+            assertThat(refusal.shortLines()).containsExactly(new Result.ShortLine(sku, 5, 0, ShortageCause.EXHAUSTED));
+            assertThat(refusal.cause()).isEqualTo(ShortageCause.EXHAUSTED);
         });
         assertThat(client.submit(new Identity(till, 4), Sale.of(List.of(new Line("no such item", 1)))))
                 .isInstanceOfSatisfying(
@@ -126,21 +158,51 @@ class TillIntegrationTest {
                         .requireSuccess())
                 .isEqualTo("sale 1 accepted while connected\nvoid 2 accepted while connected\n");
         chain.waitUntilMerged(STORE);
-        assertThat(runExample("--book-found-stock", sku + "=12").requireSuccess())
-                .startsWith("insufficient_stock: " + sku + " has 10 of 12\n")
-                .endsWith("sale 5 accepted while connected\n");
+        assertThat(runExample(sku + "=12").output())
+                .isEqualTo("insufficient_stock (exhausted): " + sku + " has 10 of 12\n");
+        assertThat(runExample("--goods-in-hand", sku + "=12").requireSuccess())
+                .isEqualTo("sale 4 accepted while connected, found 2 of " + sku + "\n");
 
         String otherSku = chain.createItem(1_000);
         chain.getCluster().killNodes(NODES.subList(0, 2));
         assertThat(runExample("--timeout-s", "0", otherSku + "=1").requireFailure(1))
-                .contains("the outcome of sequence 6 is unknown");
+                .contains("the outcome of sequence 5 is unknown");
         chain.getCluster().startNodes(NODES.subList(1, 2));
-        assertThat(runExample("--timeout-s", "60").requireSuccess()).startsWith("recovered: sale 6 accepted");
+        assertThat(runExample("--timeout-s", "60").requireSuccess()).startsWith("recovered: sale 5 accepted");
 
         chain.waitUntilMerged(STORE);
         assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(12);
         assertThat(chain.getHubs().getItem(otherSku).sold()).isEqualTo(1);
         assertThat(chain.getHubs().getAccount(account).balance()).isEqualTo(100);
+    }
+
+    @Test
+    void pythonExampleKeepsStockRecordsAndRefundsPayments() {
+        String sku = chain.createItem(0);
+        String account = chain.createAccount(100, STORE);
+        String code = chain.createTill(STORE)
+                .postOperation("/v1/gift-cards", Map.of("amount", 500))
+                .requireSuccess()
+                .required("code")
+                .asString();
+
+        runExample("--stock", "count", sku + "=20").requireSuccess();
+        runExample("--stock", "transfer-in", sku + "=6").requireSuccess();
+        runExample("--stock", "transfer-out", sku + "=2").requireSuccess();
+        runExample("--account", account, "--redeem", "40", "--gift-card", code + "=200", sku + "=4")
+                .requireSuccess();
+        runExample(
+                        "--return-of=1/" + till + "/4",
+                        "--account=" + account,
+                        "--redeem=10",
+                        "--gift-card=" + code + "=50",
+                        sku + "=1")
+                .requireSuccess();
+        chain.waitUntilMerged(STORE);
+
+        assertThat(runExample("--show-item", sku).requireSuccess()).startsWith(sku + ": stock 21, slice ");
+        assertThat(client.findAccount(account).orElseThrow().balance()).isEqualTo(70);
+        assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(350);
     }
 
     private Result.Accepted requireAccepted(Operation operation) {

@@ -1,0 +1,13 @@
+package com.valmere.escrow.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An item, as one store sees it. Quantities are units, or grams of a weighed item.
+ *
+ * @param slice what the store may sell now without a borrow
+ * @param sliceIfCut what it could sell if it were cut off now
+ * @param stock the store's record, which may be negative; null if it does not carry the item
+ */
+public record Item(
+        String sku, long slice, long sliceIfCut, @Nullable Long stock, Mode mode) {}
