@@ -2,6 +2,7 @@ package com.valmere.escrow.traffic;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The items that one store carries, with Zipf 0.8 popularity, computed without a table.
@@ -17,10 +18,14 @@ final class Assortment {
     private static final long PERMUTATION_PRIME = 2_147_483_647;
     private static final long ROTATION_MS = BasketModel.STOCK_DURATION_SECONDS * 1_000;
 
+    /** The unnormalized Zipf distribution function at the lower edge of each rank. */
+    private static final double[] ROOTS = IntStream.rangeClosed(0, MAX_SIZE + 1)
+            .mapToDouble(rank -> StrictMath.pow(rank - 0.5, 1.0 / ZIPF_ROOT))
+            .toArray();
+
     private final int store;
     private final int size;
     private final int[] bandStarts;
-    private final double firstRoot = getRoot(1);
     private final double rootRange;
 
     /** Items are numbered from 0 to {@code itemCount - 1}. Assortments shrink with a catalog below 60,000 items. */
@@ -29,7 +34,7 @@ final class Assortment {
         double sizeInFullCatalog = MIN_SIZE + (MAX_SIZE - MIN_SIZE) * StoreSizes.getQuantile(store);
         this.store = store;
         this.size = (int) Math.ceil(sizeInFullCatalog * maxSize / MAX_SIZE);
-        this.rootRange = getRoot(size + 1) - firstRoot;
+        this.rootRange = ROOTS[size + 1] - ROOTS[1];
         this.bandStarts = new int[getOctave(maxSize) + 2];
         double stretch = StrictMath.log(itemCount + 1) / StrictMath.log(maxSize + 1);
         for (int octave = 0; octave < bandStarts.length; octave++) {
@@ -39,7 +44,7 @@ final class Assortment {
     }
 
     int drawItem(SplittableRandom random, long elapsedMs) {
-        double root = firstRoot + rootRange * random.nextDouble();
+        double root = ROOTS[1] + rootRange * random.nextDouble();
         int rank = Math.clamp(Math.round(root * root * root * root * root), 1, size);
         int octave = getOctave(rank);
         int rankCount = getRankCount(octave);
@@ -47,16 +52,27 @@ final class Assortment {
         return getItem(octave, (rank + rotation) % rankCount);
     }
 
-    /** Divides {@code lineCount} over the store's items, as a whole rotation does, and adds it to {@code totals}. */
-    void addExpectedLines(double lineCount, double[] totals) {
+    /** Divides {@code lineCount} over the store's items, as the rotation from 0 to {@code durationMs} does. */
+    void forEachExpectedLineCount(double lineCount, long durationMs, BasketModel.DemandConsumer consumer) {
         for (int octave = 0; octave <= getOctave(size); octave++) {
-            int firstRank = 1 << octave;
             int rankCount = getRankCount(octave);
-            double share = (getRoot(firstRank + rankCount) - getRoot(firstRank)) / rootRange;
+            long rotationCount = Math.max(1, Math.ceilDiv(durationMs * rankCount, ROTATION_MS));
             for (int index = 0; index < rankCount; index++) {
-                totals[getItem(octave, index)] += lineCount * share / rankCount;
+                // Each step of the rotation moves the item to the preceding rank.
+                long endOffset = index + 1L - (1L << octave);
+                double weight = sumWeights(octave, endOffset) - sumWeights(octave, endOffset - rotationCount);
+                consumer.accept(getItem(octave, index), lineCount * weight / rootRange / (double) rotationCount);
             }
         }
+    }
+
+    /** Returns the weight of the octave's ranks before {@code offset}, repeating the octave in both directions. */
+    private double sumWeights(int octave, long offset) {
+        int firstRank = 1 << octave;
+        int rankCount = getRankCount(octave);
+        return (double) Math.floorDiv(offset, rankCount) * (ROOTS[firstRank + rankCount] - ROOTS[firstRank])
+                + ROOTS[firstRank + Math.floorMod(offset, rankCount)]
+                - ROOTS[firstRank];
     }
 
     private int getItem(int octave, long indexInOctave) {
@@ -71,10 +87,5 @@ final class Assortment {
 
     private static int getOctave(int rank) {
         return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank);
-    }
-
-    /** Returns the unnormalized Zipf distribution function at the lower edge of {@code rank}. */
-    private static double getRoot(int rank) {
-        return StrictMath.pow(rank - 0.5, 1.0 / ZIPF_ROOT);
     }
 }

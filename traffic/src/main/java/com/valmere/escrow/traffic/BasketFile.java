@@ -45,17 +45,16 @@ public final class BasketFile {
         try (InputStream raw = Files.newInputStream(file);
                 InputStream input = file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw;
                 Reader reader = new InputStreamReader(input, StandardCharsets.UTF_8.newDecoder())) {
-            return parseRows(
-                    reader.readAllAsString().replace("\uFEFF", "").lines().toList());
+            return parseRows(reader.readAllAsString().lines().toList());
         }
     }
 
     static BasketHistory parseRows(List<String> rows) {
         BasketFile parser = new BasketFile();
-        boolean hasHeader = !rows.isEmpty() && rows.getFirst().strip().equals(HEADER);
+        boolean hasHeader =
+                !rows.isEmpty() && String.join(",", splitCells(rows.getFirst())).equals(HEADER);
         for (int index = hasHeader ? 1 : 0; index < rows.size(); index++) {
-            List<String> cells =
-                    Stream.of(rows.get(index).split(",", -1)).map(String::strip).toList();
+            List<String> cells = splitCells(rows.get(index));
             try {
                 if (cells.stream().allMatch(String::isEmpty)) {
                     continue;
@@ -74,6 +73,12 @@ public final class BasketFile {
         }
         return new BasketHistory(
                 parser.skus, parser.indexOfAccount.size(), List.copyOf(parser.basketsByStore.values()));
+    }
+
+    private static List<String> splitCells(String row) {
+        return Stream.of(row.replace("\uFEFF", "").split(",", -1))
+                .map(String::strip)
+                .toList();
     }
 
     private void parseStoreRow(List<String> cells) {

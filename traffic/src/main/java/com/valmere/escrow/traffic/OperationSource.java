@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations of some tills of one store, confined to one thread. Item keys are product indexes. */
 public interface OperationSource {
+    /** @throws IllegalStateException if the store's shelves are empty */
     Operation createOperation(long elapsedMs);
 
     /**
@@ -14,6 +15,9 @@ public interface OperationSource {
      * @param giftCardCode the code that a gift-card issue returned
      */
     void recordSuccess(TillRequest request, @Nullable String giftCardCode);
+
+    /** Reports a refused operation, whose goods and points are then available again. */
+    void recordRefusal(Operation operation);
 
     /** Returns the sale that a generated void undoes, and forgets it. */
     Operation.Sale takeVoidedSale(Operation.VoidSale voidSale);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 public final class RecordedBaskets implements BasketModel {
     private final List<List<Line>> baskets;
     private final List<Product> products;
+    private final long[] units;
 
     public RecordedBaskets(BasketHistory history, StoreSizes stores) {
         baskets = history.stores().stream()
@@ -16,7 +17,7 @@ public final class RecordedBaskets implements BasketModel {
                 .map(BasketHistory.Basket::lines)
                 .toList();
         List<String> skus = history.skus();
-        long[] units = new long[skus.size()];
+        units = new long[skus.size()];
         baskets.forEach(lines -> lines.forEach(line -> units[(int) line.itemKey()] += line.quantity()));
         double weeklyPasses = Math.ceil(stores.getSalesPerSecond() * STOCK_DURATION_SECONDS / baskets.size());
         products = IntStream.range(0, skus.size())
@@ -27,6 +28,13 @@ public final class RecordedBaskets implements BasketModel {
     @Override
     public List<Product> getProducts() {
         return products;
+    }
+
+    @Override
+    public void forEachExpectedQuantity(int store, SalesPlan plan, DemandConsumer consumer) {
+        for (int product = 0; product < units.length; product++) {
+            consumer.accept(product, plan.saleCount() * (double) units[product] / baskets.size());
+        }
     }
 
     @Override

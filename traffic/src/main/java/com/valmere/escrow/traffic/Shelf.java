@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The quantity of each product that one store carries. Products are indexes. Thread-safe. */
+/** The quantity of each product that one store carries. Products are indexes; any that it does not list is unlimited. Thread-safe. */
 public final class Shelf {
     private static final int[] CASE_SIZES = {6, 12, 24};
     private static final double STOCK_TO_DEMAND = 1.5;
     private static final double WRONG_RECORD_SHARE = 0.6;
     private static final double MEAN_ERROR_UNITS = 3;
+    private static final long UNLIMITED = -1;
 
     private final Int2LongOpenHashMap quantities;
 
@@ -43,9 +44,12 @@ public final class Shelf {
     public synchronized List<Line> takeLines(List<Line> basket) {
         List<Line> taken = new ArrayList<>(basket.size());
         for (Line line : basket) {
-            long quantity = Math.min(line.quantity(), quantities.get((int) line.itemKey()));
-            if (quantity > 0) {
-                quantities.addTo((int) line.itemKey(), -quantity);
+            long stock = quantities.getOrDefault((int) line.itemKey(), UNLIMITED);
+            if (stock == UNLIMITED) {
+                taken.add(line);
+            } else if (stock > 0) {
+                long quantity = Math.min(line.quantity(), stock);
+                quantities.put((int) line.itemKey(), stock - quantity);
                 taken.add(withQuantity(line, quantity));
             }
         }
@@ -53,7 +57,11 @@ public final class Shelf {
     }
 
     public synchronized void addLines(List<Line> lines) {
-        lines.forEach(line -> quantities.addTo((int) line.itemKey(), line.quantity()));
+        for (Line line : lines) {
+            if (quantities.containsKey((int) line.itemKey())) {
+                quantities.addTo((int) line.itemKey(), line.quantity());
+            }
+        }
     }
 
     /** Adds back the part of {@code taken} that is not in {@code sold}. */

@@ -2,6 +2,7 @@ package com.valmere.escrow.traffic;
 
 import com.valmere.escrow.protocol.Line;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,10 +44,9 @@ public final class SyntheticBaskets implements BasketModel {
         stapleIndex = itemCount - itemCount / ITEMS_PER_SCARCE_ITEM - 1;
         double[] weeklyLines = new double[itemCount];
         for (int store = 1; store <= stores.getStoreCount(); store++) {
-            double weeklySales = stores.getSalesPerSecond(store) * STOCK_DURATION_SECONDS;
-            new Assortment(store, stapleIndex)
-                    .addExpectedLines(weeklySales * (MEAN_LINE_COUNT - STAPLE_BASKET_SHARE), weeklyLines);
-            weeklyLines[stapleIndex] += weeklySales * STAPLE_BASKET_SHARE;
+            SalesPlan week =
+                    SalesPlan.ofRate(stores.getSalesPerSecond(store), Duration.ofSeconds(STOCK_DURATION_SECONDS));
+            forEachExpectedLineCount(store, week, (index, lineCount) -> weeklyLines[index] += lineCount);
         }
         products = IntStream.range(0, itemCount)
                 .mapToObj(index -> createProduct(index, weeklyLines[index], stores.getStoreCount()))
@@ -80,14 +80,33 @@ public final class SyntheticBaskets implements BasketModel {
         };
     }
 
+    @Override
+    public void forEachExpectedQuantity(int store, SalesPlan plan, DemandConsumer consumer) {
+        forEachExpectedLineCount(
+                store, plan, (index, lineCount) -> consumer.accept(index, lineCount * getMeanQuantity(index)));
+    }
+
+    private void forEachExpectedLineCount(int store, SalesPlan plan, DemandConsumer consumer) {
+        new Assortment(store, stapleIndex)
+                .forEachExpectedLineCount(
+                        plan.saleCount() * (MEAN_LINE_COUNT - STAPLE_BASKET_SHARE),
+                        plan.duration().toMillis(),
+                        consumer);
+        consumer.accept(stapleIndex, plan.saleCount() * STAPLE_BASKET_SHARE);
+    }
+
+    private double getMeanQuantity(int index) {
+        return isWeighed(index) ? (MIN_GRAMS + MAX_GRAMS) / 2.0 : MEAN_UNITS;
+    }
+
     private Product createProduct(int index, double weeklyLines, int storeCount) {
         String sku = Long.toString(FIRST_GTIN + index);
         if (index > stapleIndex) {
             return new Product(sku, false, 1 + index % Math.max(1, storeCount - 1), true);
         }
         double lineCount = Math.max(weeklyLines, MIN_STOCK_LINE_COUNT + 2.0 * storeCount);
-        double meanQuantity = isWeighed(index) ? (MIN_GRAMS + MAX_GRAMS) / 2.0 : MEAN_UNITS;
-        return new Product(sku, isWeighed(index), (long) Math.ceil(lineCount * meanQuantity), false);
+
+        return new Product(sku, isWeighed(index), (long) Math.ceil(lineCount * getMeanQuantity(index)), false);
     }
 
     private Line createLine(int index, SplittableRandom random) {

@@ -41,7 +41,7 @@ public final class TradingDays {
     }
 
     public Members getMembers() {
-        return new Members((getCopyIndex(stores.size()) + 1) * history.accountCount(), stores.size());
+        return new Members((getCopyIndex(stores.size()) + 1) * history.accountCount(), stores.size(), false);
     }
 
     /** Selects every second store, and every second copy of each. */

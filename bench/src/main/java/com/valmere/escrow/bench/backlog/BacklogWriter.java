@@ -19,6 +19,7 @@ import com.valmere.escrow.traffic.Product;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,7 @@ final class BacklogWriter {
         products = new ArrayList<>(plan.traffic().getProducts());
         plan.plantedSkus().forEach(sku -> products.add(new Product(sku, false, 0, false)));
         keyByProduct = products.stream().mapToLong(this::findKey).toArray();
-        source = plan.traffic().createSource(store, 0);
+        source = plan.traffic().withOpeningInventory().createSource(store, 0);
         random = plan.traffic().createRandom(store, -1);
         tills = IntStream.range(0, TILL_COUNT)
                 .mapToObj(till -> Long.toString(plan.traffic().seed(), Character.MAX_RADIX) + "-" + till)
@@ -110,10 +111,16 @@ final class BacklogWriter {
             Set<Long> shortKeys = outcome.getRefusal().getShortagesList().stream()
                     .map(Shortage::getKey)
                     .collect(Collectors.toSet());
-            List<Line> lines = sale.lines().stream()
-                    .filter(line -> !shortKeys.contains(keyByProduct[(int) line.itemKey()]))
-                    .toList();
+            Map<Boolean, List<Line>> linesByShortage = sale.lines().stream()
+                    .collect(Collectors.partitioningBy(line -> shortKeys.contains(keyByProduct[(int) line.itemKey()])));
+            List<Line> lines = linesByShortage.getOrDefault(false, List.of());
             long redeemPoints = shortKeys.contains(sale.accountKey()) ? 0 : sale.redeemPoints();
+            source.recordRefusal(new Operation.Sale(
+                    linesByShortage.getOrDefault(true, List.of()),
+                    sale.accountKey(),
+                    0,
+                    sale.redeemPoints() - redeemPoints,
+                    null));
             if (!lines.isEmpty()) {
                 serveCustomer(new Operation.Sale(lines, sale.accountKey(), sale.earnPoints(), redeemPoints, null));
             }

@@ -4,7 +4,7 @@ import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.HubWork;
-import com.valmere.escrow.bench.load.Deliveries;
+import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.scenario.CheckedRun;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.traffic.BasketHistory;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -121,11 +120,7 @@ public record BasketsScenario(
     private void stockStores(Chain chain, List<Product> products, OpeningStock stock, Consumer<String> progress) {
         if (stockSource == StockSource.DELIVERED) {
             progress.accept("Delivering each store's stock.");
-            Deliveries.deliverStock(
-                    chain,
-                    products,
-                    CheckedRun.listStores(chain),
-                    store -> CompletableFuture.completedFuture(stock.getRecords(store)));
+            new Restocking(chain, products).deliverStock(CheckedRun.listStores(chain), stock::getRecords);
         } else if (stockSource == StockSource.IMPORTED) {
             progress.accept("Importing each store's stock.");
             ChainImport.importStock(chain, products, CheckedRun.listStores(chain), stock::getRecords);

@@ -34,9 +34,12 @@ public final class ChainImport {
 
     private ChainImport() {}
 
-    /** Returns when connected stores hold their slices. */
+    /** Imports all of {@code traffic} but the stock on its shelves. Returns when connected stores hold their slices. */
     public static void importTraffic(Chain chain, Traffic traffic, Consumer<String> progress) {
-        importCatalog(chain, traffic.getProducts(), traffic.members(), progress);
+        List<Product> products = traffic.getProducts().stream()
+                .map(product -> traffic.inventory() == null || product.isScarce() ? product : product.withStock(0))
+                .toList();
+        importCatalog(chain, products, traffic.members(), progress);
     }
 
     /** Imports products with their unlocated stock, and accounts. Returns when connected stores hold their slices. */

@@ -77,22 +77,22 @@ public final class HubApi {
         return elements;
     }
 
-    /** Returns what each store holds of an item, with 0 as the default. */
-    public CompletableFuture<Int2LongMap> readSlices(String sku) {
+    /** Returns {@code field} of each store's slice of an item, with 0 as the default. */
+    public CompletableFuture<Int2LongMap> readSlices(String sku, String field) {
         return send(Call.ofGet("/v1/items/" + ApiClient.encodePathSegment(sku) + "/slices"))
                 .thenApply(page -> {
                     Int2LongMap slices = new Int2LongOpenHashMap();
                     for (JsonNode slice : page.required("slices")) {
                         slices.put(
                                 slice.required("store").intValue(),
-                                slice.required("held").longValue());
+                                slice.required(field).asLong(0));
                     }
                     return slices;
                 });
     }
 
     /** Passes the elements that follow {@code after} to {@code consumer}, in order, on some client's thread. */
-    private CompletableFuture<Void> scanList(
+    public CompletableFuture<Void> scanList(
             String path, String listName, @Nullable String after, Consumer<JsonNode> consumer) {
         String query = after == null ? "" : "&after=" + ApiClient.encodePathSegment(after);
         return send(Call.ofGet(path + "?limit=" + PAGE_SIZE + query)).thenCompose(page -> {

@@ -5,7 +5,6 @@ import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.traffic.Product;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +23,7 @@ public record ItemTotals(long[] balances, long[] sold) {
     }
 
     public static CompletableFuture<ItemTotals> startReading(Chain chain, List<Product> products) {
-        Map<String, Integer> indexOfSku = HashMap.newHashMap(products.size());
-        for (int index = 0; index < products.size(); index++) {
-            indexOfSku.put(products.get(index).sku(), index);
-        }
+        Map<String, Integer> indexOfSku = Product.indexBySku(products);
         ItemTotals totals = new ItemTotals(products.size());
         Consumer<JsonNode> consumer = item -> {
             Integer index = indexOfSku.get(item.required("sku").stringValue());

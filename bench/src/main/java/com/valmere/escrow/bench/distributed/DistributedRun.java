@@ -9,11 +9,13 @@ import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
+import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
 import com.valmere.escrow.bench.scenario.TrafficSettings;
 import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -31,10 +33,17 @@ public record DistributedRun(
         Chain chain, TrafficSettings settings, Traffic traffic, ResultFiles files, Consumer<String> progress) {
     static final String INITIAL_STATE_FILE = "initial";
     static final String FINAL_STATE_FILE = "final";
+    static final String STOCK_FILE_PREFIX = "stock-";
     static final String LOAD_FILE_PREFIX = "load-";
 
     public void importTraffic() {
         ChainImport.importTraffic(chain, traffic, progress);
+    }
+
+    /** Stocks the shelves, if the traffic has any. */
+    public void stockShelves() throws IOException {
+        Restocking.stockShelves(chain, traffic, progress);
+        saveOpeningStock("prepare");
     }
 
     /** Saves what the hubs hold before the load. */
@@ -94,6 +103,7 @@ public record DistributedRun(
 
     private void checkAndSave(List<Integer> stores, Window window, LoadResult result, int scannedStoreCount)
             throws IOException {
+        saveOpeningStock(stores.getFirst().toString());
         // The measurements are saved first, so that they outlast a check that fails or is stopped.
         String name = LOAD_FILE_PREFIX + stores.getFirst();
         files.writeFile(name, GeneratorResult.of(settings, window, stores, null, result));
@@ -102,6 +112,13 @@ public record DistributedRun(
         long mergeMs = check.waitUntilMerged().toMillis();
         check.checkHistories(stores.stream().skip(scannedStoreCount).collect(Collectors.toSet()));
         files.writeFile(name, GeneratorResult.of(settings, window, stores, mergeMs, result));
+    }
+
+    /** Every step computes the opening stock from its own options, and the report compares them. */
+    private void saveOpeningStock(String step) throws IOException {
+        files.writeFile(
+                STOCK_FILE_PREFIX + step,
+                traffic.getProducts().stream().mapToLong(Product::stock).sum());
     }
 
     private Errors saveState(String name, boolean comparesSlices) throws IOException {

@@ -46,6 +46,6 @@ public record FlapSteps(DistributedRun run, List<Integer> flappingStores) {
 
     private void saveFlapState(String name) throws IOException {
         StoreGroups groups = StoreGroups.partitionStores(CheckedRun.listStores(run.chain()), flappingStores);
-        run.files().writeFile(name, FlapState.read(run.chain(), run.traffic().getProducts(), groups));
+        run.files().writeFile(name, FlapState.read(run.chain(), run.traffic(), groups));
     }
 }

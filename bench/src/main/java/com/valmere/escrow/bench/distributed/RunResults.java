@@ -39,6 +39,12 @@ public final class RunResults {
             throw new CommandException(files.directory() + " holds no result of 'load'");
         }
         generators.forEach(this::addGenerator);
+        if (Set.copyOf(files.readFiles(DistributedRun.STOCK_FILE_PREFIX, Long.class))
+                        .size()
+                > 1) {
+            throw new CommandException(
+                    "'prepare' and 'load' computed different stock; give them the same --stock, --stocked-s, --backlog, --rate and --items");
+        }
         products =
                 generators.getFirst().settings().createTraffic(OperationMix.ALL).getProducts();
         initialState = files.readFile(DistributedRun.INITIAL_STATE_FILE, LedgerState.class);

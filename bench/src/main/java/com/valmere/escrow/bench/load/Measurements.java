@@ -26,6 +26,8 @@ public record Measurements(Map<Latency, Histogram> histograms, Map<Counter, Long
         REFUSED_SALES,
         /** Sales refused for lack of points or funds that the chain had. */
         FALSE_BALANCE_REFUSALS,
+        /** Redemptions of more than the ledger's balance. A generator does not see what other processes redeem. */
+        EXHAUSTED_POINTS_REFUSALS,
         REPLAYS
     }
 

@@ -35,9 +35,10 @@ final class OutcomeRecorder {
         boolean isMeasured = window.isMeasured(intendedNs);
         if (outcome.isAccepted()) {
             result.acknowledgements().addOperation(store, outcome.getPosition(), request, products);
-            recordStockChanges(request.operation(), intendedNs, answeredNs);
             source.recordSuccess(request, outcome.getCode());
+            recordStockChanges(request.operation(), intendedNs, answeredNs);
         } else {
+            source.recordRefusal(request.operation());
             recordRefusal(request, outcome, isMeasured, answeredNs);
         }
         if (!(request.operation() instanceof Operation.Sale sale)) {
@@ -121,9 +122,13 @@ final class OutcomeRecorder {
     /** Returns whether a store may refuse a valid sale for this reason. */
     private boolean recordSaleRefusal(Operation.Sale sale, Outcome outcome, boolean isMeasured, long answeredNs) {
         if (!"insufficient_stock".equals(outcome.getCode())) {
-            // Generated traffic never spends more than an account or a card holds.
-            measurements.add(Counter.FALSE_BALANCE_REFUSALS, isMeasured ? 1 : 0);
-            return ("insufficient_points".equals(outcome.getCode()) && sale.redeemPoints() > 0)
+            boolean lacksPoints = "insufficient_points".equals(outcome.getCode());
+            boolean isExhausted =
+                    lacksPoints && outcome.body().path("cause").asString("").equals("exhausted");
+            measurements.add(
+                    isExhausted ? Counter.EXHAUSTED_POINTS_REFUSALS : Counter.FALSE_BALANCE_REFUSALS,
+                    isMeasured ? 1 : 0);
+            return (lacksPoints && sale.redeemPoints() > 0)
                     || ("insufficient_funds".equals(outcome.getCode()) && sale.giftCard() != null);
         }
         List<ShortLine> shortLines = outcome.parseShortLines(sale, products);

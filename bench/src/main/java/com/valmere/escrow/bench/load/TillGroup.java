@@ -88,8 +88,15 @@ final class TillGroup {
     }
 
     private void handleArrival(long intendedNs) {
-        Operation operation = source.createOperation(
-                TimeUnit.NANOSECONDS.toMillis(intendedNs - load.window().startNs()));
+        Operation operation;
+        try {
+            operation = source.createOperation(
+                    TimeUnit.NANOSECONDS.toMillis(intendedNs - load.window().startNs()));
+        } catch (IllegalStateException e) {
+            addError(String.valueOf(e.getMessage()));
+            finish();
+            return;
+        }
         if (load.prefetches() && operation instanceof Operation.Sale sale && sale.redeemPoints() > 0) {
             endpoint.prefetchAccount(sale.accountKey());
             prefetchedSales.add(new PrefetchedSale(sale, intendedNs + PREFETCH_LEAD_NS));

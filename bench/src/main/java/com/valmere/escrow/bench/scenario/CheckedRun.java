@@ -1,13 +1,13 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.bench.chain.Chain;
-import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.check.HubCheck;
 import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
 import com.valmere.escrow.bench.load.Load;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Pacing;
+import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
@@ -36,7 +36,7 @@ public final class CheckedRun {
     }
 
     public static CheckedRun importAndStart(Chain chain, Traffic traffic, Consumer<String> progress) {
-        ChainImport.importTraffic(chain, traffic, progress);
+        Restocking.importAndStock(chain, traffic, progress);
         return new CheckedRun(chain, traffic, progress);
     }
 

@@ -35,7 +35,10 @@ public record FailoverScenario(TrafficSettings settings, int roundCount, Duratio
     public Figures run(ProcessChain chain, Consumer<String> progress) throws IOException {
         Figures figures = new Figures("failover", settings.seed(), 1);
         LocalCluster cluster = chain.getLocalCluster();
-        CheckedRun run = CheckedRun.importAndStart(chain, settings.createTraffic(OperationMix.CHECKOUT), progress);
+        Duration roundDuration = TIME_BEFORE_FAULT.multipliedBy(2).plus(faultDuration);
+        Duration sellingTime = warmup.plus(roundDuration.multipliedBy((long) roundCount * Fault.values().length));
+        CheckedRun run = CheckedRun.importAndStart(
+                chain, settings.createStockedTraffic(OperationMix.CHECKOUT, sellingTime), progress);
         chain.await(run.startLoad(List.of(STORE), CheckedRun.createWindow(chain, warmup, Duration.ZERO)));
         for (Fault fault : Fault.values()) {
             String name = fault.name().toLowerCase(Locale.ROOT);

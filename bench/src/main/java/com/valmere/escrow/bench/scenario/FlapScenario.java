@@ -22,19 +22,21 @@ import java.util.function.Consumer;
 public record FlapScenario(TrafficSettings settings, Duration warmup, Duration duration) {
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_INTERVAL = Duration.ofSeconds(7);
+    private static final Duration SECOND_WARMUP = Duration.ofSeconds(2);
     private static final Duration TICK = Duration.ofMillis(100);
 
     public Figures run(Chain chain, Consumer<String> progress) throws IOException {
         Figures figures = new Figures("flap", settings.seed(), chain.getStoreCount());
-        Traffic traffic = settings.createTraffic(OperationMix.ALL);
+        Traffic traffic = settings.createStockedTraffic(
+                OperationMix.ALL, warmup.plus(SECOND_WARMUP).plus(duration));
         CheckedRun run = CheckedRun.importAndStart(chain, traffic, progress);
 
         StoreGroups groups = StoreGroups.ofChain(chain.getStoreCount());
         chain.await(run.startLoad(CheckedRun.listStores(chain), CheckedRun.createWindow(chain, warmup, Duration.ZERO)));
-        FlapState initial = FlapState.read(chain, traffic.getProducts(), groups);
+        FlapState initial = FlapState.read(chain, traffic, groups);
 
         progress.accept("Flapping the links of " + groups.affected().size() + " stores.");
-        Window window = CheckedRun.createWindow(chain, Duration.ofSeconds(2), duration);
+        Window window = CheckedRun.createWindow(chain, SECOND_WARMUP, duration);
         CompletableFuture<LoadResult> flappingLoad = run.startLoad(groups.affected(), window);
         CompletableFuture<LoadResult> controlLoad = run.startLoad(groups.unaffected(), window);
         chain.sleepUntil(window.measuredFromNs());
@@ -44,7 +46,7 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         new HubApi(chain, 1).waitForMode(groups.affected(), "connected");
 
         figures.putCount("cuts", cutCount);
-        FlapState.read(chain, traffic.getProducts(), groups)
+        FlapState.read(chain, traffic, groups)
                 .putFigures(figures, initial, flapping.measurements(), control, run.countFalseRefusals(flapping));
         run.checkHubs(figures);
         figures.putCount(

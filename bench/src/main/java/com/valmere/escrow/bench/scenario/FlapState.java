@@ -6,6 +6,7 @@ import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
 import com.valmere.escrow.bench.load.Measurements;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.traffic.Product;
+import com.valmere.escrow.traffic.Traffic;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +14,8 @@ import java.util.stream.IntStream;
 /**
  * What flapping may change at the hubs.
  *
- * @param sliceRatio the flapping stores' slices over the others', on a sample of items
+ * @param sliceRatio the flapping stores' slices over the others', on a sample of items; with shelves, each
+ *     group's slices count relative to its stock records
  * @param epochCount the sum of all stores' epochs
  */
 public record FlapState(List<Integer> flappingStores, double sliceRatio, long epochCount) {
@@ -22,37 +24,46 @@ public record FlapState(List<Integer> flappingStores, double sliceRatio, long ep
 
     private static final int CONCURRENT_READ_COUNT = 8;
 
-    public static FlapState read(Chain chain, List<Product> products, StoreGroups groups) {
+    public static FlapState read(Chain chain, Traffic traffic, StoreGroups groups) {
         HubApi hub = new HubApi(chain, 1);
+        List<Product> products = traffic.getProducts();
+        boolean hasShelves = traffic.inventory() != null;
         List<Product> sample = IntStream.iterate(
                         0, index -> index < products.size(), index -> index + 1 + index / SAMPLE_DENSITY)
                 .mapToObj(products::get)
+                .filter(product -> product.stock() > 0 && !(hasShelves && product.isScarce()))
                 .toList();
-        // Shares of the initial stock, so that an item counted in grams weighs no more than another.
+        double sliceRatio = readRatio(hub, sample, groups, "held");
+        if (hasShelves) {
+            // Slices follow the shelves, which empty faster at larger stores whether or not a link flaps.
+            sliceRatio /= readRatio(hub, sample, groups, "stock");
+        }
+        long epochCount = hub.readList("/v1/stores", "stores").stream()
+                .mapToLong(store -> store.required("epoch").longValue())
+                .sum();
+        return new FlapState(groups.affected(), sliceRatio, epochCount);
+    }
+
+    /** Returns the flapping stores' sum of {@code field} over the others'. Each item counts in shares of its initial stock. */
+    private static double readRatio(HubApi hub, List<Product> sample, StoreGroups groups, String field) {
         double[] affectedShares = new double[sample.size()];
         double[] unaffectedShares = new double[sample.size()];
         hub.runAll(
                 sample.size(),
                 CONCURRENT_READ_COUNT,
-                index -> hub.readSlices(sample.get(index).sku()).thenAccept(slices -> {
+                index -> hub.readSlices(sample.get(index).sku(), field).thenAccept(values -> {
                     double stock = (double) sample.get(index).stock();
                     affectedShares[index] = (double) groups.affected().stream()
-                                    .mapToLong(slices::get)
+                                    .mapToLong(values::get)
                                     .sum()
                             / stock;
                     unaffectedShares[index] = (double) groups.unaffected().stream()
-                                    .mapToLong(slices::get)
+                                    .mapToLong(values::get)
                                     .sum()
                             / stock;
                 }));
-        long epochCount = hub.readList("/v1/stores", "stores").stream()
-                .mapToLong(store -> store.required("epoch").longValue())
-                .sum();
-        return new FlapState(
-                groups.affected(),
-                Arrays.stream(affectedShares).sum()
-                        / Arrays.stream(unaffectedShares).sum(),
-                epochCount);
+        return Arrays.stream(affectedShares).sum()
+                / Arrays.stream(unaffectedShares).sum();
     }
 
     /** Adds the figures of a run that began in {@code initial} and ended in this state. */

@@ -7,6 +7,7 @@ import com.valmere.escrow.bench.chain.HubWork;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
+import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
@@ -15,6 +16,7 @@ import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.Product;
+import com.valmere.escrow.traffic.SalesPlan;
 import com.valmere.escrow.traffic.StoreSizes;
 import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
@@ -51,7 +53,7 @@ public record FlashSaleScenario(
      */
     public record Schedule(long startNs, List<Integer> cutStores) {}
 
-    /** Each round has an item of its own. In all but the first two, a sixth of the stores are cut off until the end. */
+    /** Each round has an item of its own. Unless it is a connected one, a sixth of the stores are cut off until the end. */
     public enum Round {
         CONNECTED(3),
         CONNECTED_10X(30),
@@ -62,7 +64,11 @@ public record FlashSaleScenario(
         EMPTIED(3),
         /** All units are first split evenly over the stores. */
         BUSY_EVEN(3),
-        DESERTED_EVEN(3);
+        DESERTED_EVEN(3),
+        /** Each store books a delivery of an equal part of the units. */
+        CONNECTED_DELIVERED(3),
+        BUSY_DELIVERED(3),
+        DESERTED_DELIVERED(3);
 
         private final int attemptsPerUnit;
 
@@ -71,15 +77,19 @@ public record FlashSaleScenario(
         }
 
         private boolean hasCut() {
-            return this != CONNECTED && this != CONNECTED_10X;
+            return this != CONNECTED && this != CONNECTED_10X && this != CONNECTED_DELIVERED;
         }
 
         private boolean isDeserted() {
-            return this == DESERTED || this == EMPTIED || this == DESERTED_EVEN;
+            return this == DESERTED || this == EMPTIED || this == DESERTED_EVEN || this == DESERTED_DELIVERED;
         }
 
         private boolean isEvenSplit() {
-            return this == BUSY_EVEN || this == DESERTED_EVEN;
+            return this == BUSY_EVEN || this == DESERTED_EVEN || isDelivered();
+        }
+
+        private boolean isDelivered() {
+            return this == CONNECTED_DELIVERED || this == BUSY_DELIVERED || this == DESERTED_DELIVERED;
         }
 
         @Override
@@ -93,6 +103,10 @@ public record FlashSaleScenario(
         public List<Product> getProducts() {
             return List.of(new Product(sku, false, 0, true));
         }
+
+        /** Customers ask for the item whatever is on the shelf. */
+        @Override
+        public void forEachExpectedQuantity(int store, SalesPlan plan, DemandConsumer consumer) {}
 
         @Override
         public Source createSource(int store, SplittableRandom random) {
@@ -118,7 +132,7 @@ public record FlashSaleScenario(
     private void runRound(Chain chain, Round round, Figures figures, Consumer<String> progress) {
         HubApi hub = new HubApi(chain, 1);
         String sku = "flash-" + Long.toString(chain.getTimeNs(), Character.MAX_RADIX);
-        launchItem(hub, sku, round.isEvenSplit());
+        launchItem(chain, sku, round);
         int storeCount = chain.getStoreCount();
         Traffic traffic = new Traffic(
                 seed,
@@ -152,7 +166,7 @@ public record FlashSaleScenario(
         }
         LoadResult result = chain.await(load);
         long cutOffUnits = cutStores.stream()
-                .mapToLong(chain.await(hub.readSlices(sku))::get)
+                .mapToLong(chain.await(hub.readSlices(sku, "held"))::get)
                 .sum();
         if (schedule != null && !hub.isInMode(cutStores, "partitioned")) {
             figures.getErrors()
@@ -203,9 +217,19 @@ public record FlashSaleScenario(
         }
     }
 
-    private void launchItem(HubApi hub, String sku, boolean isEvenSplit) {
+    private void launchItem(Chain chain, String sku, Round round) {
+        HubApi hub = new HubApi(chain, 1);
         hub.execute(Call.ofJson("PUT", "/v1/items/" + sku, Map.of("name", sku)));
-        Map<String, ?> adjustment = isEvenSplit
+        if (round.isDelivered()) {
+            hub.waitForPropagation();
+            new Restocking(chain, new OneUnitBaskets(sku).getProducts())
+                    .deliverStock(
+                            CheckedRun.listStores(chain),
+                            store -> List.of(
+                                    new Line(0, (unitCount + store - 1) / chain.getStoreCount(), Line.NO_PRICE)));
+            return;
+        }
+        Map<String, ?> adjustment = round.isEvenSplit()
                 ? Map.of("quantity", unitCount, "reason", "flash sale", "allocation", "even")
                 : Map.of("quantity", unitCount, "reason", "flash sale");
         hub.execute(Call.ofJson("POST", "/v1/items/" + sku + "/adjustments", adjustment)

@@ -11,6 +11,8 @@ import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.Product;
+import com.valmere.escrow.traffic.SalesPlan;
+import com.valmere.escrow.traffic.Shelf;
 import com.valmere.escrow.traffic.Traffic;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -23,10 +25,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * A sixth of the stores meet the demand of {@code cutDuration} while cut off, as fast as they can sell. Before that,
- * the hubs import one generated day of every store's demand. The same baskets also meet a static even split.
+ * A sixth of the stores meet the demand of {@code cutDuration} while cut off, as fast as they can sell. The same
+ * baskets also meet a static even split. With plentiful stock, the hubs first import a day of every store's demand.
  *
- * @param allocationTime how long the hubs get to move slices after the import of demand
+ * @param allocationTime how long the hubs get to move slices before the cut
  */
 public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Duration allocationTime) {
     private static final Duration LEARNED_DURATION = Duration.ofDays(1);
@@ -34,18 +36,26 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
     private static final int TILL_COUNT = 32;
 
     public Figures run(Chain chain, Consumer<String> progress) throws IOException {
-        Traffic traffic = settings.createTraffic(OperationMix.SALES_ONLY);
-        CutBaskets baskets = new CutBaskets(traffic);
+        Traffic traffic = settings.createStockedTraffic(OperationMix.SALES_ONLY, cutDuration);
+        CutBaskets baskets = new CutBaskets(traffic.withOpeningInventory());
         Figures figures = new Figures("long-cut", settings.seed(), chain.getStoreCount());
         CheckedRun run = CheckedRun.importAndStart(
                 chain,
-                new Traffic(traffic.seed(), traffic.stores(), baskets, traffic.members(), traffic.mix()),
+                new Traffic(
+                        traffic.seed(),
+                        traffic.stores(),
+                        baskets,
+                        traffic.members(),
+                        traffic.mix(),
+                        traffic.inventory()),
                 progress);
-        progress.accept("Importing a day of demand.");
         HubApi hub = new HubApi(chain, 1);
-        for (int store : CheckedRun.listStores(chain)) {
-            long saleCount = countSales(traffic, store, LEARNED_DURATION);
-            ChainImport.importDemand(hub, traffic, store, saleCount, saleCount);
+        if (traffic.inventory() == null) {
+            progress.accept("Importing a day of demand.");
+            for (int store : CheckedRun.listStores(chain)) {
+                long saleCount = countSales(traffic, store, LEARNED_DURATION);
+                ChainImport.importDemand(hub, traffic, store, saleCount, saleCount);
+            }
         }
         chain.sleep(allocationTime);
         hub.waitForPropagation();
@@ -88,24 +98,34 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
         }
 
         @Override
+        public void forEachExpectedQuantity(int store, SalesPlan plan, DemandConsumer consumer) {
+            traffic.baskets().forEachExpectedQuantity(store, plan, consumer);
+        }
+
+        @Override
         public Source createSource(int store, SplittableRandom random) {
             Source source = traffic.baskets().createSource(store, random);
             double intervalMs = 1_000 / traffic.stores().getSalesPerSecond(store);
+            long startMs = traffic.inventory() == null ? LEARNED_DURATION.toMillis() : 0;
+            Shelf shelf = traffic.getShelf(store);
             Long2LongOpenHashMap spentUnits = new Long2LongOpenHashMap();
             return new Source() {
                 private long basketCount;
 
                 @Override
                 public List<Line> createBasket(long elapsedMs) {
-                    List<Line> basket =
-                            source.createBasket(LEARNED_DURATION.toMillis() + Math.round(intervalMs * basketCount++));
-                    sellFromEvenSplit(store, basket, spentUnits);
+                    List<Line> basket = source.createBasket(startMs + Math.round(intervalMs * basketCount++));
+                    List<Line> taken = shelf.takeLines(basket);
+                    if (!sellFromEvenSplit(store, taken, spentUnits)) {
+                        shelf.addLines(taken);
+                    }
                     return basket;
                 }
             };
         }
 
-        private void sellFromEvenSplit(int store, List<Line> basket, Long2LongOpenHashMap spentUnits) {
+        /** Returns whether the basket is accepted. */
+        private boolean sellFromEvenSplit(int store, List<Line> basket, Long2LongOpenHashMap spentUnits) {
             Long2LongMap totals = new Long2LongArrayMap();
             basket.forEach(line -> totals.put(line.itemKey(), spentUnits.get(line.itemKey())));
             basket.forEach(line -> totals.mergeLong(line.itemKey(), line.quantity(), Math::addExact));
@@ -122,6 +142,7 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
             if (!isRefused) {
                 spentUnits.putAll(totals);
             }
+            return !isRefused;
         }
     }
 }

@@ -33,7 +33,9 @@ public record PeakScenario(
     }
 
     public Figures run(Chain chain, Consumer<String> progress) throws IOException {
-        Traffic traffic = settings.createTraffic(OperationMix.ALL);
+        Duration secondWindow = prefetch == Prefetch.BOTH ? SECOND_WARMUP.plus(duration) : Duration.ZERO;
+        Traffic traffic = settings.createStockedTraffic(
+                OperationMix.ALL, warmup.plus(duration).plus(secondWindow));
         Figures figures = new Figures("peak", settings.seed(), chain.getStoreCount());
         CheckedRun run = CheckedRun.importAndStart(chain, traffic, progress);
 
@@ -63,6 +65,8 @@ public record PeakScenario(
         figures.putDecimal(prefix + "borrow_p50_ms", measurements.getPercentileMs(Latency.SALE_WITH_BORROW, 50));
         figures.putPercentage(prefix + "refusal_pct", measurements.getCount(Counter.REFUSED_SALES), saleCount);
         putFalseRefusals(figures, prefix, measurements, falseRefusals);
+        figures.putPercentage(
+                prefix + "exhausted_points_pct", measurements.getCount(Counter.EXHAUSTED_POINTS_REFUSALS), saleCount);
         figures.putCount(prefix + "partitioned_sales", measurements.getCount(Latency.SALE_WHILE_PARTITIONED));
         figures.putDecimal(
                 prefix + "partitioned_p99_ms", measurements.getPercentileMs(Latency.SALE_WHILE_PARTITIONED, 99));

@@ -13,6 +13,7 @@ import com.valmere.escrow.bench.peer.Peer;
 import com.valmere.escrow.bench.peer.PeerKind;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.SalesPlan;
 import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,7 +53,7 @@ public record StoreScenario(
     private record Phases(Measurements realRate, Measurements saturated) {}
 
     public Figures run(ProcessChain chain, Consumer<String> progress) throws IOException {
-        Traffic traffic = settings.createTraffic(OperationMix.CHECKOUT);
+        Traffic traffic = settings.createStockedTraffic(OperationMix.CHECKOUT, _ -> planSales());
         Figures figures = new Figures("store", settings.seed(), STORES.size());
         CheckedRun run = CheckedRun.importAndStart(chain, traffic, progress);
         ProcessCosts costs =
@@ -80,8 +81,8 @@ public record StoreScenario(
 
         long bestPeerRate = 0;
         for (PeerKind kind : peers) {
-            Measurements saturated =
-                    measurePeer(chain, kind, traffic, figures, progress).saturated();
+            Measurements saturated = measurePeer(chain, kind, traffic.withOpeningInventory(), figures, progress)
+                    .saturated();
             bestPeerRate = Math.max(bestPeerRate, saturated.getSalesPerSecond(saturatedDuration));
         }
         if (bestPeerRate > 0) {
@@ -90,6 +91,14 @@ public record StoreScenario(
                     (double) own.saturated().getSalesPerSecond(saturatedDuration) / bestPeerRate);
         }
         return figures;
+    }
+
+    /** The saturated rate is unknown. It is doubled, because empty shelves would shrink the baskets and so raise it. */
+    private SalesPlan planSales() {
+        Duration leadIn = warmup.dividedBy(WARMUP_TO_LEAD_IN);
+        return SalesPlan.ofRate(WARMUP_SALES_PER_SECOND, warmup)
+                .plus(SalesPlan.ofRate(salesPerSecond, leadIn.plus(duration)))
+                .plus(SalesPlan.ofRate(2 * settings.salesPerSecond(), leadIn.plus(saturatedDuration)));
     }
 
     private Phases measurePeer(

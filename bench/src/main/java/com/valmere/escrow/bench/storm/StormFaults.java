@@ -20,7 +20,7 @@ public record StormFaults(int cutStoreCount, LinkShape link, boolean cutsHub, Du
     /** The checks read hub 1, so the storm spares it. */
     private static final int CUT_HUB = 3;
 
-    List<Integer> selectStores(ProcessChain chain) {
+    public List<Integer> selectStores(ProcessChain chain) {
         List<Integer> stores = CheckedRun.listStores(chain).stream()
                 .filter(store -> !cutsHub || chain.getRegion(store) == CUT_HUB)
                 .limit(cutStoreCount)

@@ -33,6 +33,7 @@ public record StormScenario(long operationCount, Duration warmup, Duration durat
         List<NodePlacement> nodes = chain.getDeployment().nodes();
         StormSteps steps = new StormSteps(chain, run, cutStores);
         run.importTraffic();
+        run.stockShelves();
         steps.importDemand(operationCount);
         steps.stockPlantedItems();
         run.saveInitialState();

@@ -21,12 +21,14 @@ import com.valmere.escrow.cluster.process.NodeProcesses;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.SalesPlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -69,12 +71,23 @@ public final class StormSteps {
         this.overruns = new PlantedOverruns(chain, cutStores, run.settings().seed());
     }
 
+    /** Adds the backlog to the sales that {@code loadPlan} gives each of {@code cutStores}. */
+    public static IntFunction<SalesPlan> planSales(
+            IntFunction<SalesPlan> loadPlan, List<Integer> cutStores, long backlogSize) {
+        SalesPlan backlog = new SalesPlan((double) backlogSize, BacklogPlan.CUT_DURATION);
+        return store -> cutStores.contains(store) ? loadPlan.apply(store).plus(backlog) : loadPlan.apply(store);
+    }
+
     /**
      * Tells the hubs a day of each cut-off store's demand, at the rate of its backlog, as they would have learned it.
      * With the even split of a new chain, the stores end the cut with empty slices of their slow sellers. A store that
      * loses its session meanwhile misses grants, so the import is repeated until it grants nothing.
+     * Traffic with shelves imports no demand.
      */
     public void importDemand(long backlogSize) {
+        if (run.traffic().inventory() != null) {
+            return;
+        }
         HubApi hub = new HubApi(chain, 1);
         long salesPerDay = backlogSize * Duration.ofDays(1).dividedBy(BacklogPlan.CUT_DURATION);
         long grantCount = -1;

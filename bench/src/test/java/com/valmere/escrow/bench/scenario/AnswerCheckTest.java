@@ -92,7 +92,7 @@ class AnswerCheckTest {
     }
 
     private Figures runPeak(Interceptor interceptor) throws IOException {
-        TrafficSettings settings = new TrafficSettings(1, 1, 500, 100, 200, null);
+        TrafficSettings settings = new TrafficSettings(1, 1, 500, 100, 200, null, TrafficSettings.Stocking.SHELVES);
         return new PeakScenario(settings, Duration.ZERO, Duration.ofSeconds(2), Prefetch.OFF, List.of())
                 .run(new TamperingChain(chain, interceptor), _ -> {});
     }

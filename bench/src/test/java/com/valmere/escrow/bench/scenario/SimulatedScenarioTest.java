@@ -23,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs each scenario that needs no real process on a small simulated chain. All times here are virtual. */
 class SimulatedScenarioTest {
     private static final int STORE_COUNT = 6;
-    private static final TrafficSettings SETTINGS = new TrafficSettings(1, STORE_COUNT, 60, 200, 600, null);
+    private static final TrafficSettings SETTINGS =
+            new TrafficSettings(1, STORE_COUNT, 60, 200, 600, null, TrafficSettings.Stocking.SHELVES);
 
     private final Chain chain = new SimulatedChain(1, STORE_COUNT, 2);
 
@@ -64,7 +65,8 @@ class SimulatedScenarioTest {
 
     @Test
     void longCutIsMerged() throws IOException {
-        TrafficSettings settings = new TrafficSettings(1, STORE_COUNT, 0.2, 200, 600, null);
+        TrafficSettings settings =
+                new TrafficSettings(1, STORE_COUNT, 0.2, 200, 600, null, TrafficSettings.Stocking.SHELVES);
 
         Figures figures =
                 new LongCutScenario(settings, Duration.ofHours(6), Duration.ofSeconds(20)).run(chain, _ -> {});

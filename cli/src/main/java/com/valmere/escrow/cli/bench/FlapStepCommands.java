@@ -3,7 +3,6 @@ package com.valmere.escrow.cli.bench;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.FlapSteps;
-import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
 import java.io.IOException;
@@ -24,7 +23,8 @@ final class FlapStepCommands {
 
     @Command(
             name = "prepare",
-            description = "On one machine: imports the catalog and the accounts, and saves what the hubs hold.",
+            description =
+                    "On one machine: imports the catalog and the accounts, stocks the shelves, and saves what the hubs hold.",
             footer = "  escrow bench flap prepare" + COMMON_OPTIONS)
     static final class Prepare extends FlapStep {
         @Mixin
@@ -53,7 +53,7 @@ final class FlapStepCommands {
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
             return run.runLoad(
                     StoreGroups.partitionStores(load.listStores(chain), cut.listStores(chain)),
-                    Window.of(start.timeNs, load.time.warmup, load.time.duration),
+                    createWindow(run, start.timeNs, load.time),
                     true,
                     load.scannedStoreCount);
         }

@@ -3,7 +3,6 @@ package com.valmere.escrow.cli.bench;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.RunResults;
-import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
 import java.io.IOException;
@@ -18,7 +17,8 @@ final class PeakSteps {
 
     @Command(
             name = "prepare",
-            description = "On one machine: imports the catalog and the accounts, and saves what the hubs hold.",
+            description =
+                    "On one machine: imports the catalog and the accounts, stocks the shelves, and saves what the hubs hold.",
             footer = "  escrow bench peak prepare --dir chain --results run1")
     static final class Prepare extends StepCommand {
         @Mixin
@@ -51,7 +51,7 @@ final class PeakSteps {
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
             return run.runLoad(
                     new StoreGroups(List.of(), load.listStores(chain)),
-                    Window.of(start.timeNs, load.time.warmup, load.time.duration),
+                    createWindow(run, start.timeNs, load.time),
                     !omitsPrefetches,
                     load.scannedStoreCount);
         }

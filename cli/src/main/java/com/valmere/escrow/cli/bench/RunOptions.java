@@ -1,13 +1,11 @@
 package com.valmere.escrow.cli.bench;
 
 import com.valmere.escrow.bench.chain.ProcessChain;
-import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.ResultFiles;
 import com.valmere.escrow.bench.scenario.TrafficSettings;
-import com.valmere.escrow.traffic.OperationMix;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -18,6 +16,15 @@ final class RunOptions {
 
     @Option(names = "--results", paramLabel = "DIR", required = true, description = "Where this run's files go.")
     private Path resultDirectory;
+
+    @Option(
+            names = "--stocked-s",
+            paramLabel = "SECONDS",
+            defaultValue = "80",
+            converter = OptionTypes.PositiveSeconds.class,
+            description =
+                    "The selling time that the shelves are sized for: --warmup-s plus --duration-s of 'load'. Default: ${DEFAULT-VALUE}.")
+    Duration stockedDuration;
 
     @Mixin
     private PeakTrafficOptions traffic;
@@ -33,9 +40,11 @@ final class RunOptions {
         return new ProcessChain(directory, threadCount);
     }
 
-    DistributedRun createRun(ProcessChain chain, OperationMix mix, Consumer<String> progress) throws IOException {
-        TrafficSettings settings = traffic.createSettings(chain);
-        return new DistributedRun(
-                chain, settings, settings.createTraffic(mix), new ResultFiles(resultDirectory), progress);
+    TrafficSettings createSettings(ProcessChain chain) {
+        return traffic.createSettings(chain);
+    }
+
+    ResultFiles getFiles() {
+        return new ResultFiles(resultDirectory);
     }
 }

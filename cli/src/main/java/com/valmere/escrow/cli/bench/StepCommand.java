@@ -5,13 +5,20 @@ import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.ResultFiles;
+import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
+import com.valmere.escrow.bench.scenario.TrafficSettings;
+import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.SalesPlan;
+import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,7 +37,7 @@ abstract class StepCommand extends ScenarioCommand {
                 names = "--after",
                 paramLabel = "DIR",
                 description =
-                        "The results of a run whose 'check' ran here, if nothing was sold since. Saves the import and the audit.")
+                        "The results of a run whose 'check' ran here, if nothing was sold since. Saves the import, and with --stock plentiful the audit.")
         private @Nullable Path earlierResultDirectory;
 
         /** Imports, runs the scenario's own {@code preparation}, and saves what the hubs hold. */
@@ -39,9 +46,11 @@ abstract class StepCommand extends ScenarioCommand {
             if (!skipsImport && earlierResultDirectory == null) {
                 run.importTraffic();
             }
+            run.stockShelves();
             double importSeconds = (run.chain().getTimeNs() - startNs) / 1e9;
             preparation.run();
-            Errors errors = earlierResultDirectory == null
+            // Restocking changes the totals that the earlier run saved.
+            Errors errors = earlierResultDirectory == null || run.traffic().inventory() != null
                     ? run.saveInitialState()
                     : run.copyInitialState(new ResultFiles(earlierResultDirectory));
             Figures figures = createFigures("prepare", run, errors);
@@ -103,14 +112,28 @@ abstract class StepCommand extends ScenarioCommand {
 
     abstract Figures runStep(ProcessChain chain, DistributedRun run) throws IOException;
 
-    OperationMix getMix() {
-        return OperationMix.ALL;
+    Traffic createTraffic(ProcessChain chain, TrafficSettings settings, IntFunction<SalesPlan> loadPlan)
+            throws IOException {
+        return settings.createStockedTraffic(OperationMix.ALL, loadPlan);
+    }
+
+    /** Returns the window of a load, which must not outlast the shelves. */
+    final Window createWindow(DistributedRun run, long startNs, TimeOptions time) {
+        Duration sellingTime = time.warmup.plus(time.duration);
+        if (run.traffic().inventory() != null && sellingTime.compareTo(options.stockedDuration) > 0) {
+            throw new CommandException("--warmup-s plus --duration-s exceeds --stocked-s; give every step --stocked-s "
+                    + Math.ceilDiv(sellingTime.toMillis(), 1_000));
+        }
+        return Window.of(startNs, time.warmup, time.duration);
     }
 
     @Override
     final Figures runScenario() throws IOException {
         try (ProcessChain chain = options.openChain()) {
-            return runStep(chain, options.createRun(chain, getMix(), this::printProgress));
+            TrafficSettings settings = options.createSettings(chain);
+            Traffic traffic = createTraffic(chain, settings, settings.planSales(options.stockedDuration));
+            return runStep(
+                    chain, new DistributedRun(chain, settings, traffic, options.getFiles(), this::printProgress));
         }
     }
 

@@ -9,13 +9,16 @@ import com.valmere.escrow.bench.scenario.StoreGroups;
 import com.valmere.escrow.bench.scenario.TrafficSettings;
 import com.valmere.escrow.bench.storm.StormFaults;
 import com.valmere.escrow.bench.storm.StormScenario;
+import com.valmere.escrow.bench.storm.StormSteps;
 import com.valmere.escrow.cli.Converters;
 import com.valmere.escrow.cluster.proxy.LinkShape;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.SalesPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -130,6 +133,10 @@ final class StormCommand extends ScenarioCommand {
                     cutsHub,
                     kill.delay);
             TrafficSettings settings = traffic.createSettings(chain);
+            IntFunction<SalesPlan> plan = StormSteps.planSales(
+                    settings.planSales(time.warmup.plus(time.duration)),
+                    faults.selectStores(chain),
+                    backlog.operationCount);
             ResultFiles files = new ResultFiles(Objects.requireNonNullElse(resultDirectory, scratch.path()));
             return new StormScenario(backlog.operationCount, time.warmup, time.duration, faults)
                     .run(
@@ -137,7 +144,7 @@ final class StormCommand extends ScenarioCommand {
                             new DistributedRun(
                                     chain,
                                     settings,
-                                    settings.createTraffic(OperationMix.CHECKOUT),
+                                    settings.createStockedTraffic(OperationMix.CHECKOUT, plan),
                                     files,
                                     this::printProgress));
         }

@@ -6,15 +6,19 @@ import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
+import com.valmere.escrow.bench.scenario.TrafficSettings;
 import com.valmere.escrow.bench.storm.StormReport;
 import com.valmere.escrow.bench.storm.StormScenario;
 import com.valmere.escrow.bench.storm.StormSteps;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.SalesPlan;
+import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,9 +35,15 @@ final class StormStepCommands {
         @Mixin
         private CutOption cut;
 
+        @Mixin
+        StormCommand.BacklogOption backlog;
+
         @Override
-        final OperationMix getMix() {
-            return OperationMix.CHECKOUT;
+        final Traffic createTraffic(ProcessChain chain, TrafficSettings settings, IntFunction<SalesPlan> loadPlan)
+                throws IOException {
+            return settings.createStockedTraffic(
+                    OperationMix.CHECKOUT,
+                    StormSteps.planSales(loadPlan, cut.listStores(chain), backlog.operationCount));
         }
 
         final StormSteps createSteps(ProcessChain chain, DistributedRun run) {
@@ -54,7 +64,7 @@ final class StormStepCommands {
     @Command(
             name = "prepare",
             description =
-                    "On one machine, before the cut: imports the catalog, the accounts and the demand, stocks the items of the overruns, and saves what the hubs hold. Each storm needs a new --seed.",
+                    "On one machine, before the cut: imports the catalog and the accounts, stocks the shelves and the items of the overruns, and saves what the hubs hold. Each storm needs a new --seed.",
             footer = "  escrow bench storm prepare" + COMMON_OPTIONS)
     static final class Prepare extends StormStep {
         @Mixin
@@ -63,11 +73,8 @@ final class StormStepCommands {
         @Option(
                 names = "--skip-demand",
                 description =
-                        "Do not import the cut-off stores' demand, because an earlier storm has, or to see what happens without it.")
+                        "With --stock plentiful, do not import the cut-off stores' demand, because an earlier storm has, or to see what happens without it.")
         private boolean skipsDemand;
-
-        @Mixin
-        private StormCommand.BacklogOption backlog;
 
         @Override
         Figures runStep(ProcessChain chain, DistributedRun run) throws IOException {
@@ -93,9 +100,6 @@ final class StormStepCommands {
                 required = true,
                 description = "This machine, as 'init' was given it.")
         private String host;
-
-        @Mixin
-        private StormCommand.BacklogOption backlog;
 
         private final long startNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
 
@@ -126,9 +130,10 @@ final class StormStepCommands {
             StormSteps steps = createSteps(chain, run);
             List<NodePlacement> nodes =
                     kill.delay.isZero() ? List.of() : new Hosts(chain.getDeployment()).listNodes(load.host);
+            Window window = createWindow(run, heal.timeNs - load.time.warmup.toNanos(), load.time);
             CompletableFuture<?> fault = StormScenario.startStep(
                     Thread::startVirtualThread, () -> steps.killLeaders(nodes, heal.timeNs + kill.delay.toNanos()));
-            Window window = Window.of(heal.timeNs - load.time.warmup.toNanos(), load.time.warmup, load.time.duration);
+
             Figures figures = steps.runLoad(load.listStores(chain), window, load.scannedStoreCount);
             fault.join();
             return figures;

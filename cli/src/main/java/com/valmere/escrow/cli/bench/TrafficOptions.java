@@ -30,6 +30,14 @@ final class TrafficOptions {
     @Option(names = "--baskets", paramLabel = "FILE", description = BASKETS_DESCRIPTION + " They replace the catalog.")
     private @Nullable String basketsFile;
 
+    @Option(
+            names = "--stock",
+            paramLabel = "shelves|plentiful",
+            defaultValue = "shelves",
+            description =
+                    "Realistic shelves and points balances, or a week of chain-wide stock and large balances, as in version 0.1. Keep to one on a chain. Default: ${DEFAULT-VALUE}.")
+    private TrafficSettings.Stocking stocking;
+
     @Mixin
     private SeedOption seedOption;
 
@@ -44,6 +52,7 @@ final class TrafficOptions {
                 salesPerSecond,
                 itemCount,
                 Objects.requireNonNullElse(accountCount, storeCount * Members.ACCOUNTS_PER_STORE),
-                basketsFile);
+                basketsFile,
+                stocking);
     }
 }

@@ -1,0 +1,83 @@
+package com.valmere.escrow.traffic;
+
+import com.valmere.escrow.protocol.Line;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The stores' shelves and the members' points, as this process's operations change them. Scarce products are on no
+ * shelf. The opening stock depends on no seed, so every process of a run computes the same. Thread-safe.
+ */
+public final class Inventory {
+    private static final int GRAMS_PER_UNIT = 800;
+
+    private final BasketModel baskets;
+    private final Members members;
+    private final IntFunction<SalesPlan> planOfStore;
+    private final List<Product> products;
+    private final Map<Integer, Shelf> shelves = new ConcurrentHashMap<>();
+    private final Int2LongOpenHashMap pointsChanges = new Int2LongOpenHashMap();
+
+    Inventory(BasketModel baskets, Members members, IntFunction<SalesPlan> planOfStore) {
+        this.baskets = baskets;
+        this.members = members;
+        this.planOfStore = planOfStore;
+        List<Product> catalog = baskets.getProducts();
+        long[] totals = new long[catalog.size()];
+        for (int store = 1; store <= members.storeCount(); store++) {
+            drawStock(store).forEach(line -> totals[(int) line.itemKey()] += line.quantity());
+        }
+        products = IntStream.range(0, totals.length)
+                .mapToObj(index -> catalog.get(index).isScarce()
+                        ? catalog.get(index)
+                        : catalog.get(index).withStock(totals[index]))
+                .toList();
+    }
+
+    /** Creates the opening state of {@code original}. */
+    Inventory(Inventory original) {
+        baskets = original.baskets;
+        members = original.members;
+        planOfStore = original.planOfStore;
+        products = original.products;
+    }
+
+    /** Returns the opening quantity of each product that {@code store} carries. */
+    public List<Line> drawStock(int store) {
+        SplittableRandom random = new SplittableRandom(store);
+        List<Product> catalog = baskets.getProducts();
+        List<Line> stock = new ArrayList<>();
+        baskets.forEachExpectedQuantity(store, planOfStore.apply(store), (product, quantity) -> {
+            int unitSize = catalog.get(product).isWeighed() ? GRAMS_PER_UNIT : 1;
+            stock.add(new Line(product, unitSize * Shelf.drawUnits(quantity / unitSize, random), Line.NO_PRICE));
+        });
+        return stock;
+    }
+
+    /** Returns the catalog, with the sum of the opening shelves as the stock of each product that is not scarce. */
+    List<Product> getProducts() {
+        return products;
+    }
+
+    Shelf getShelf(int store) {
+        return shelves.computeIfAbsent(store, _ -> new Shelf(drawStock(store)));
+    }
+
+    /** Deducts and returns {@code share} of the account's balance, rounded up. */
+    synchronized long takePoints(int accountIndex, double share) {
+        long balance = Math.max(0, members.getPoints(accountIndex) + pointsChanges.get(accountIndex));
+        long points = (long) Math.ceil(share * (double) balance);
+        pointsChanges.addTo(accountIndex, -points);
+        return points;
+    }
+
+    synchronized void addPoints(int accountIndex, long points) {
+        pointsChanges.addTo(accountIndex, points);
+    }
+}
