@@ -80,7 +80,17 @@ public final class KeySumsBuilder {
 
     /** Also marks the item as carried. */
     public void addStockChange(long key, long quantity) {
+        addStockChangeAt(getOrAddRow(key), quantity);
+    }
+
+    /** Adds a debit that also lowers the stock record, with one lookup of {@code key}. */
+    public void addSpentStock(long key, long quantity) {
         int rowOffset = getOrAddRow(key);
+        addAt(rowOffset + SPENT, quantity);
+        addStockChangeAt(rowOffset, -quantity);
+    }
+
+    private void addStockChangeAt(int rowOffset, long quantity) {
         rows.set(rowOffset + CARRIED, 1);
         addAt(rowOffset + STOCK_CHANGE, quantity);
         if (rows.getLong(rowOffset + COUNTED) != 0) {

@@ -112,6 +112,7 @@ final class ReportBuilder {
             case UNSOLD -> sums.addUnsold(key, quantity);
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
+            case SPENT_STOCK -> sums.addSpentStock(key, quantity);
             case FOUND -> sums.addFound(key, quantity);
             case DELIVERED -> sums.markDelivered(key);
             case COUNTED -> sums.addCount(key, quantity);

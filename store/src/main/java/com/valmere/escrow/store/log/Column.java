@@ -50,6 +50,15 @@ public final class Column {
         return offset < bytes.length;
     }
 
+    /** Reads a column of which no value has been read. */
+    public long[] readAllValues() {
+        long[] values = new long[countValues()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = readValue();
+        }
+        return values;
+    }
+
     public long readValue() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {

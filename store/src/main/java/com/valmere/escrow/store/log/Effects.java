@@ -23,6 +23,8 @@ public final class Effects {
         UNSOLD,
         STANDBY_CHANGE,
         STOCK_CHANGE,
+        /** {@link #SPENT} and the opposite {@link #STOCK_CHANGE}, so that a sale's line is one effect. */
+        SPENT_STOCK,
         FOUND,
         DELIVERED,
         /** Replaces the stock record with the quantity, which may be 0. */
@@ -83,8 +85,7 @@ public final class Effects {
         // Found units come from neither the slice nor the stock record, so they offset the debit of the lines.
         for (int i = 0; i < found.getKeysCount(); i++) {
             sink.addEffect(Sum.FOUND, found.getKeys(i), found.getQuantities(i));
-            sink.addEffect(Sum.SPENT, found.getKeys(i), -found.getQuantities(i));
-            sink.addEffect(Sum.STOCK_CHANGE, found.getKeys(i), found.getQuantities(i));
+            sink.addEffect(Sum.SPENT_STOCK, found.getKeys(i), -found.getQuantities(i));
         }
         debitLines(sink, outcome);
         addEffect(sink, Sum.SPENT, sale.getAccountKey(), sale.getRedeemPoints() - outcome.getOverdraft());
@@ -133,16 +134,7 @@ public final class Effects {
     }
 
     private static void debitLines(Sink sink, Outcome outcome) {
-        Column keys = new Column(outcome.getRequest().getItemKeys());
-        Column quantities = new Column(outcome.getRequest().getQuantities());
-        while (keys.hasValue()) {
-            long key = keys.readValue();
-            long quantity = quantities.readValue();
-            sink.addEffect(Sum.SPENT, key, quantity);
-            if (hasStockRecords(outcome)) {
-                sink.addEffect(Sum.STOCK_CHANGE, key, -quantity);
-            }
-        }
+        addLines(sink, hasStockRecords(outcome) ? Sum.SPENT_STOCK : Sum.SPENT, outcome.getRequest());
     }
 
     private void creditLines(Sink sink, Outcome outcome, EncodedRequest request) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Coverage {
     private static final int NOT_DENIED = -1;
 
+    /** Bounds the quadratic search for repeated items. */
+    private static final int MAX_SEARCHED_LINE_COUNT = 64;
+
     /** A debit that exceeds what the store may spend of its key. */
     private record ShortDebit(long key, long requested, long spendable) {}
 
@@ -32,9 +35,11 @@ final class Coverage {
     Coverage(StoreState state, Attempt attempt) {
         this.state = state;
         this.attempt = attempt;
-        sumDebits(attempt.getRequest())
-                .long2LongEntrySet()
-                .fastForEach(debit -> checkDebit(debit.getLongKey(), debit.getLongValue()));
+        if (!fitsExclusiveParts(attempt.getRequest(), state.getSlices())) {
+            sumDebits(attempt.getRequest())
+                    .long2LongEntrySet()
+                    .fastForEach(debit -> checkDebit(debit.getLongKey(), debit.getLongValue()));
+        }
     }
 
     boolean isCovered() {
@@ -96,6 +101,31 @@ final class Coverage {
                 Keys.isAccount(key) ? Refusal.Code.CODE_INSUFFICIENT_POINTS : Refusal.Code.CODE_INSUFFICIENT_FUNDS;
         return Refusals.of(Keys.isItem(key) ? Refusal.Code.CODE_INSUFFICIENT_STOCK : balanceCode)
                 .addAllShortages(shortages);
+    }
+
+    /** The fast path of an ordinary sale. If it returns false, the operation may still be covered. */
+    private static boolean fitsExclusiveParts(EncodedRequest request, Slices slices) {
+        long[] keys = new Column(request.getItemKeys()).readAllValues();
+        if (keys.length > MAX_SEARCHED_LINE_COUNT || request.getRedeemPoints() > 0 || request.hasGiftCard()) {
+            return false;
+        }
+        // In a loop of their own, the cache misses of these reads overlap.
+        long[] remaining = new long[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            remaining[i] = slices.getExclusive(keys[i]);
+        }
+        Column quantities = new Column(request.getQuantities());
+        for (long key : keys) {
+            int firstIndex = 0;
+            while (keys[firstIndex] != key) {
+                firstIndex++;
+            }
+            remaining[firstIndex] -= quantities.readValue();
+            if (remaining[firstIndex] < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void checkDebit(long key, long quantity) {

@@ -15,6 +15,10 @@ record EffectApplier(Slices slices, StockRecords stockRecords, EventLog log) imp
                 slices.addExclusive(key, -quantity);
             }
             case STOCK_CHANGE -> stockRecords.addStock(key, quantity);
+            case SPENT_STOCK -> {
+                slices.addExclusive(key, -quantity);
+                stockRecords.addStock(key, -quantity);
+            }
             case FOUND -> stockRecords.addFound(key, quantity);
             case COUNTED -> stockRecords.applyCount(key, quantity, log.getPosition());
             case CREDITED, OVERDRAFT, UNSOLD, DELIVERED -> {}

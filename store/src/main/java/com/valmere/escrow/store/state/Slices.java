@@ -13,9 +13,13 @@ import java.util.stream.LongStream;
  * spend. Items are dense; only a few accounts and gift cards have a slice here.
  */
 public final class Slices {
-    private final ItemColumn exclusiveParts = new ItemColumn();
+    private final ItemColumn exclusiveParts;
     private final ItemColumn standbyParts = new ItemColumn();
     private final Long2LongOpenHashMap sparseSlices = new Long2LongOpenHashMap();
+
+    Slices(ItemColumn exclusiveParts) {
+        this.exclusiveParts = exclusiveParts;
+    }
 
     /** Returns the sum of both parts. */
     public long getSlice(long key) {

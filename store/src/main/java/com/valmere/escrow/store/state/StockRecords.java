@@ -9,12 +9,17 @@ import java.util.List;
 /** What lies in this store according to its own operations, and what it may still book as found. */
 public final class StockRecords {
     /** 0 for an item that the store does not carry, and otherwise the ZigZag encoding of its stock, plus 1. */
-    private final ItemColumn encodedStocks = new ItemColumn();
+    private final ItemColumn encodedStocks;
 
     private final ItemColumn countPositions = new ItemColumn();
     private final ItemColumn foundQuantities = new ItemColumn();
     private final ItemColumn foundLimits = new ItemColumn();
-    private final List<ItemColumn> columns = List.of(encodedStocks, countPositions, foundQuantities, foundLimits);
+    private final List<ItemColumn> columns;
+
+    StockRecords(ItemColumn encodedStocks) {
+        this.encodedStocks = encodedStocks;
+        this.columns = List.of(encodedStocks, countPositions, foundQuantities, foundLimits);
+    }
 
     public boolean isCarried(long itemKey) {
         return encodedStocks.getValue(itemKey) != 0;

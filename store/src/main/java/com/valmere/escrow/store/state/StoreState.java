@@ -36,8 +36,8 @@ public final class StoreState {
     private final List<Session> sessions;
     private final List<UnreflectedSpending> spending;
     private final Catalog catalog;
-    private final Slices slices = new Slices();
-    private final StockRecords stockRecords = new StockRecords();
+    private final Slices slices;
+    private final StockRecords stockRecords;
     private final PendingDeliveries pendingDeliveries;
     private final PendingIntents intents;
     private final ChargeQueue charges;
@@ -62,6 +62,10 @@ public final class StoreState {
                 .map(UnreflectedSpending::new)
                 .toList();
         this.catalog = catalog;
+        // Each line of a sale updates these two columns.
+        List<ItemColumn> saleColumns = ItemColumn.createInterleavedColumns(2);
+        this.slices = new Slices(saleColumns.getFirst());
+        this.stockRecords = new StockRecords(saleColumns.getLast());
         this.pendingDeliveries = new PendingDeliveries(snapshot.getPendingDeliveryLinesList());
         this.intents = new PendingIntents(snapshot.getIntentsList());
         this.charges = new ChargeQueue(snapshot.getQueuedChargesList());
