@@ -1393,6 +1393,8 @@ paths:
                         original:
                           {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
                         is_original_found: {type: boolean}
+                        restored_points: {type: integer, description: 'excess_return: points refunded in excess.'}
+                        gift_card_amount: {type: integer, description: 'excess_return: money refunded in excess.'}
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
                         reversals:
                           {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
@@ -1896,10 +1898,12 @@ components:
         debt: {$ref: '#/components/schemas/Count', description: Compensated units that later stock has not repaid.}
         sold: {type: integer, format: int64, description: Net of voids.}
         held: {$ref: '#/components/schemas/Count', description: The sum of all slices.}
-        pool: {type: integer, format: int64, description: '`on_hand - debt - held`. Standby parts can make it negative.'}
+        pool:
+          {type: integer, format: int64, description: '`on_hand - debt - held`. Standby parts can make it negative.'}
         exclusive: {type: integer, format: int64, description: The sum of the slices' exclusive parts.}
         exclusive_pool: {type: integer, format: int64, description: '`on_hand - debt - exclusive`.'}
-        unlocated: {type: integer, format: int64, description: '`on_hand - debt`, less the stock records of all stores.'}
+        unlocated:
+          {type: integer, format: int64, description: '`on_hand - debt`, less the stock records of all stores.'}
         compensated: {$ref: '#/components/schemas/Count'}
         oversell_limit: {$ref: '#/components/schemas/Count'}
         blocked: {type: boolean}

@@ -16,9 +16,12 @@ import java.util.TreeMap;
 
 /** Every balance at one ledger index, for an audit. Any thread may read it; it is closed on the event loop. */
 public final class LedgerView implements AutoCloseable {
-    /** Receives one key. {@code hubCredits} is what imports and adjustments added, which no store's history shows. */
+    /**
+     * Receives one key. {@code hubCredits} is what imports and adjustments added, which no store's history shows.
+     * {@code isParked} marks an account or a gift card that has operations but was never created.
+     */
     public interface BalanceConsumer {
-        void accept(long key, long balance, long hubCredits, long sold);
+        void accept(long key, long balance, long hubCredits, long sold, boolean isParked);
     }
 
     private record FrozenHolder(int store, BitSet sharedItems, long appliedDirective) implements Holder {
@@ -90,11 +93,13 @@ public final class LedgerView implements AutoCloseable {
     public void forEach(BalanceConsumer consumer) {
         for (int index = 0; index < frozenTable.getItemCount(); index++) {
             Item item = frozenTable.getItem(index);
-            consumer.accept(item.getKey(), item.getBalance(), item.getImported() + item.getAdjusted(), item.getSold());
+            consumer.accept(
+                    item.getKey(), item.getBalance(), item.getImported() + item.getAdjusted(), item.getSold(), false);
         }
         for (int index = 0; index < frozenTable.getBalanceCount(); index++) {
             Escrow escrow = frozenTable.getBalance(index);
-            consumer.accept(escrow.getKey(), escrow.getBalance(), escrow.getImported(), 0);
+            consumer.accept(
+                    escrow.getKey(), escrow.getBalance(), escrow.getImported(), 0, escrow.hasFlag(Escrow.Flag.PARKED));
         }
     }
 

@@ -68,13 +68,15 @@ sealed interface Discrepancy {
 
     record ExcessLine(String sku, long quantity) {}
 
-    /** {@code lines} and {@code points} are what the {@code reversals} undid beyond the original. */
+    /** The quantities are what the {@code reversals} undid beyond the original. */
     record Excess(
             String kind,
             Original original,
             boolean isOriginalFound,
             List<ExcessLine> lines,
             long points,
+            long restoredPoints,
+            long giftCardAmount,
             List<ReversingOperation> reversals)
             implements Discrepancy {
         static Discrepancy of(ExcessReturn excess, LongFunction<String> skuOfKey) {
@@ -91,6 +93,8 @@ sealed interface Discrepancy {
                                     i -> new ExcessLine(skuOfKey.apply(excess.getItemKeys(i)), excess.getQuantities(i)))
                             .toList(),
                     excess.getPoints(),
+                    excess.getRestoredPoints(),
+                    excess.getGiftCardAmount(),
                     excess.getReversalsList().stream()
                             .map(Excess::describeReversal)
                             .toList());

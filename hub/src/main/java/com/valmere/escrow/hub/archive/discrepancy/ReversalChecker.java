@@ -77,7 +77,11 @@ record ReversalChecker(
             }
         });
         if (isArchiveCurrent) {
-            search.getPruned().forEach(identity -> excessReturns.removeExcess(new OriginalSale(store, identity)));
+            // A refund creates value, so one that can no longer be checked stays listed.
+            for (Identity pruned : search.getPruned()) {
+                excessReturns.updateExcess(
+                        collectReversals(pruned, null, Map.of(), received).retainRefunds());
+            }
         }
         return search;
     }

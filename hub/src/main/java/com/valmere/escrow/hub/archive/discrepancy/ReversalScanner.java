@@ -144,13 +144,19 @@ public final class ReversalScanner {
     private static @Nullable Reversal createReversal(int store, RecordedOperation recorded) {
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Return saleReturn && saleReturn.original() != null) {
-            return createBuilder(store, recorded, saleReturn.original())
+            return createBuilder(store, recorded, saleReturn.original(), saleReturn.giftCard())
+                    .setRestoredPoints(saleReturn.restorePoints())
                     .setAccountKey(saleReturn.accountKey())
                     .setReversedPoints(saleReturn.reversePoints())
                     .build();
         }
         if (operation instanceof Operation.VoidSale(Identity original) && recorded.voidedSale() != null) {
-            return createBuilder(store, recorded, new Operation.OriginalSale(store, original))
+            return createBuilder(
+                            store,
+                            recorded,
+                            new Operation.OriginalSale(store, original),
+                            recorded.voidedSale().giftCard())
+                    .setRestoredPoints(recorded.voidedSale().redeemPoints())
                     .setIsVoid(true)
                     .setAccountKey(recorded.voidedSale().accountKey())
                     .setReversedPoints(recorded.voidedSale().earnPoints())
@@ -160,7 +166,10 @@ public final class ReversalScanner {
     }
 
     private static Reversal.Builder createBuilder(
-            int store, RecordedOperation recorded, Operation.OriginalSale original) {
+            int store,
+            RecordedOperation recorded,
+            Operation.OriginalSale original,
+            Operation.@Nullable GiftCardAmount giftCard) {
         Reversal.Builder reversal = Reversal.newBuilder()
                 .setOriginalStore(original.store())
                 .setOriginalTill(original.identity().till())
@@ -168,7 +177,13 @@ public final class ReversalScanner {
                 .setStore(store)
                 .setTill(recorded.request().identity().till())
                 .setSequence(recorded.request().identity().sequence());
+
         recorded.getLines().forEach(line -> reversal.addItemKeys(line.itemKey()).addQuantities(line.quantity()));
+
+        if (giftCard != null) {
+            reversal.setGiftCardKey(giftCard.key()).setGiftCardAmount(giftCard.amount());
+        }
+
         return reversal;
     }
 }

@@ -162,6 +162,21 @@ class ExcessReturnFinderTest {
     }
 
     @Test
+    void aRefundOfAPrunedSaleIsListed() {
+        archiveSales(BLOCK_SALE_COUNT + 1);
+        simulator.await(storage.pruneHistory(1, BLOCK_SALE_COUNT));
+        Reversal refund = createReturn(2, 1, 1).toBuilder()
+                .setGiftCardKey(-1)
+                .setGiftCardAmount(60)
+                .build();
+
+        assertThat(checkReversals(List.of(refund)))
+                .singleElement()
+                .returns(false, ExcessReturn::getIsOriginalFound)
+                .returns(60L, ExcessReturn::getGiftCardAmount);
+    }
+
+    @Test
     void evictedReturnsAreRequestedAgainOnceTheirSalesHaveArrived() {
         List<Reversal> returns = createReturns(2, 1, RETURN_COUNT);
         long oldIncarnation = finder.getIncarnation();

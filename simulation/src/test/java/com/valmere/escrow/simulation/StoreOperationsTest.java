@@ -1,0 +1,98 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Refunds and pending delivery lines reach the ledger, the history and the audit of a simulated chain. */
+class StoreOperationsTest extends ChainFixture {
+    @Test
+    void refundsAtOtherStoresAreListedOnceTheyExceedThePayment() {
+        String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 2_000))
+                .required("code")
+                .asString();
+        JsonNode sale = postOperation(
+                1,
+                "/v1/sales",
+                Map.of(
+                        "lines",
+                        createLines(1),
+                        "account",
+                        ACCOUNT,
+                        "redeem_points",
+                        40,
+                        "gift_card",
+                        Map.of("code", code, "amount", 2_000)));
+
+        refundSale(2, sale, 40, code, 2_000);
+        assertThat(postGiftCardLookup(code).required("balance").asLong()).isEqualTo(2_000);
+        assertThat(callHub("GET", "/v1/accounts/" + ACCOUNT, null)
+                        .required("balance")
+                        .asLong())
+                .isEqualTo(1_000);
+        assertThat(listDiscrepancies()).isEmpty();
+
+        refundSale(3, sale, 1, code, 300);
+        refundSale(3, sale, 0, "NEVER-ISSUED", 50);
+        assertThat(listDiscrepancies()).singleElement().satisfies(excess -> {
+            assertThat(excess.required("restored_points").asLong()).isEqualTo(1);
+            assertThat(excess.required("gift_card_amount").asLong()).isEqualTo(350);
+        });
+        assertCleanAudit();
+    }
+
+    @Test
+    void aDeliveryOfAnItemThatWasCreatedDuringTheCutIsBookedAfterTheHeal() {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
+        simulator.runFor(SETTLE_TIME_MS);
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        JsonNode receipt =
+                postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 24))));
+
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).required("on_hand").asLong())
+                .isEqualTo(24);
+        assertThat(callHub("GET", "/v1/stores/1/operations", null).required("operations"))
+                .satisfiesExactly(
+                        delivery -> assertThat(delivery.required("pending_lines"))
+                                .isEqualTo(receipt.required("pending_lines")),
+                        booking -> {
+                            assertThat(booking.required("lines")).isEqualTo(receipt.required("pending_lines"));
+                            assertThat(booking.at("/original/sequence")).isEqualTo(receipt.required("sequence"));
+                        });
+        assertCleanAudit();
+    }
+
+    private JsonNode postGiftCardLookup(String code) {
+        return client.await(
+                Request.ofWrite(ApiClient.getStoreNodes(1), "POST", "/v1/gift-cards/lookup", Map.of("code", code)));
+    }
+
+    private void refundSale(int store, JsonNode sale, long points, String code, long amount) {
+        postOperation(
+                store,
+                "/v1/returns",
+                Map.ofEntries(
+                        Map.entry("lines", List.of()),
+                        Map.entry(
+                                "original",
+                                Map.of(
+                                        "store",
+                                        1,
+                                        "till",
+                                        "t",
+                                        "sequence",
+                                        sale.required("sequence").asLong())),
+                        Map.entry("account", ACCOUNT),
+                        Map.entry("restore_points", points),
+                        Map.entry("gift_card", Map.of("code", code, "amount", amount))));
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+}
