@@ -110,6 +110,15 @@ groups:
         annotations:
           summary: '{{ $value }} stores are cut off.'
 
+      - alert: EscrowDeliveryPending
+        expr: >-
+          max by (group) (escrow_store_pending_delivery_lines and on (instance) escrow_store_mode{mode="connected"} ==
+          1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Store {{ $labels.group }} has {{ $value }} delivered lines with a sku that no item has.'
+
       - alert: EscrowRecoverySlow
         expr: max by (group) (escrow_store_mode{mode="recovery"} and on (instance) escrow_raft_leader == 1) == 1
         for: 5m
