@@ -5,7 +5,8 @@ info:
   description: |
     The store API is served by each of a store's three nodes, the hub API by every node of every hub. The
     tags say which. Request bodies are strict: an unknown or repeated field, a wrong type or a fraction is
-    refused with 400 and changes nothing. In a store request, null stands for an absent field.
+    refused with 400 and changes nothing. So is an unknown or repeated query parameter. In a store request, null stands
+    for an absent field.
   license:
     name: Apache-2.0
     identifier: Apache-2.0
@@ -258,6 +259,8 @@ paths:
       tags: [store, hub]
       operationId: getStatus
       summary: Read this node's view of its store or shard
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
       responses:
         '200':
           description: The node's status.
@@ -986,6 +989,8 @@ paths:
       tags: [hub]
       operationId: listLinks
       summary: List when the shard leaders last heard from each store
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
       responses:
         '200':
           description: Every store.

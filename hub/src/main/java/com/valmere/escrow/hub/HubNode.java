@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.api.HubApi;
+import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.archive.ArchiveService;
 import com.valmere.escrow.hub.directory.DirectoryPublisher;
 import com.valmere.escrow.hub.ledger.Ledger;
@@ -76,6 +77,7 @@ public final class HubNode implements Node {
                 "GET",
                 "/v1/status",
                 Routes.Access.READ,
+                QueryParameters.READ,
                 _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, getStatus())));
         HubApi.registerRoutes(routes, context, router, archive::getArchivedPositions);
         archive.registerRoutes(routes);

@@ -34,7 +34,8 @@ public final class GiftCardHasher {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(secret);
-            return Keys.ofGiftCard(ByteBuffer.wrap(mac.doFinal(code.getBytes(StandardCharsets.UTF_8)))
+            return Keys.ofGiftCard(ByteBuffer.wrap(
+                            mac.doFinal(GiftCardCodes.canonicalizeCode(code).getBytes(StandardCharsets.UTF_8)))
                     .getLong());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK provides " + ALGORITHM, e);

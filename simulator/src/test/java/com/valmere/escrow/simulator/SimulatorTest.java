@@ -79,6 +79,7 @@ class SimulatorTest {
                 "GET",
                 "/echo/{name}",
                 Routes.Access.PUBLIC,
+                List.of("suffix"),
                 request -> CompletableFuture.completedFuture(HttpResponse.ofJson(
                         200, request.getPathParameter("name") + request.getQueryParameter("suffix"))));
         routes.add(

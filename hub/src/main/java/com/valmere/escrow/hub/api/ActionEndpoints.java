@@ -35,11 +35,13 @@ final class ActionEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/external-actions", Access.READ, this::listActions);
+        routes.add(
+                "GET", "/v1/external-actions", Access.READ, QueryParameters.ofFilteredPage("state"), this::listActions);
         routes.add(
                 "GET",
                 "/v1/external-actions/{id}",
                 Access.READ,
+                QueryParameters.READ,
                 request -> readAction(request).thenApply(ActionEndpoints::toResponse));
         routes.add("POST", "/v1/external-actions/{id}/retry", Access.ADMIN, this::retryAction);
         routes.add("POST", "/v1/external-actions/{id}/resolve", Access.ADMIN, this::resolveAction);

@@ -45,8 +45,8 @@ final class BalanceEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/accounts/{account}", Routes.Access.READ, this::readAccount);
-        routes.add("GET", "/v1/balances", Routes.Access.READ, this::listBalances);
+        routes.add("GET", "/v1/accounts/{account}", Routes.Access.READ, QueryParameters.READ, this::readAccount);
+        routes.add("GET", "/v1/balances", Routes.Access.READ, QueryParameters.PAGE, this::listBalances);
     }
 
     private CompletableFuture<HttpResponse> readAccount(HttpRequest request) {
@@ -59,8 +59,10 @@ final class BalanceEndpoints {
                     if (result.getBalancesCount() > 0 && !result.getBalances(0).getIsParked()) {
                         return HttpResponse.ofJson(200, Balance.of(result.getBalances(0)));
                     }
-                    Problem problem =
-                            new Problem(404, "unknown_account", "the ledger has no account " + Keys.formatAccount(key));
+                    Problem problem = new Problem(
+                            404,
+                            "unknown_account",
+                            "the ledger has no account " + Keys.formatAccount(key) + "; its leading zeros count");
                     result.getBalancesList().forEach(parked -> problem.addMember("parked_points", parked.getBalance()));
                     throw problem;
                 });

@@ -57,9 +57,9 @@ final class ChainEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/settings", Access.READ, this::readSettings);
+        routes.add("GET", "/v1/settings", Access.READ, QueryParameters.READ, this::readSettings);
         routes.add("PUT", "/v1/settings", Access.ADMIN, this::updateSettings);
-        routes.add("GET", "/v1/summary", Access.READ, this::readSummary);
+        routes.add("GET", "/v1/summary", Access.READ, QueryParameters.READ, this::readSummary);
     }
 
     private CompletableFuture<HttpResponse> readSettings(HttpRequest request) {

@@ -19,6 +19,7 @@ record CompensationEndpoint(Pages pages) {
                 "GET",
                 "/v1/compensations",
                 Routes.Access.READ,
+                QueryParameters.PAGE,
                 request -> pages.readRecords(request, COMPENSATIONS)
                         .thenApply(page -> page.toResponse("compensations", ActionDocuments::describeCompensation)));
     }

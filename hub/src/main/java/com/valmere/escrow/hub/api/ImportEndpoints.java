@@ -39,7 +39,7 @@ final class ImportEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("POST", "/v1/imports/products", Routes.Access.ADMIN, request -> {
+        routes.add("POST", "/v1/imports/products", Routes.Access.ADMIN, List.of("update", "verbatim"), request -> {
             boolean updatesNames = request.getBooleanParameter("update");
             boolean isVerbatim = request.getBooleanParameter("verbatim");
             return importBatch(request, (parser, body) -> parser.parseProducts(body, updatesNames, isVerbatim));

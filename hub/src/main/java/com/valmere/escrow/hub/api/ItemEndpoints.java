@@ -64,22 +64,30 @@ final class ItemEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/items", Access.READ, request -> listItems(request, LedgerQuery.Builder::setListItems));
+        routes.add(
+                "GET",
+                "/v1/items",
+                Access.READ,
+                QueryParameters.PAGE,
+                request -> listItems(request, LedgerQuery.Builder::setListItems));
         routes.add(
                 "GET",
                 "/v1/overcommitted-items",
                 Access.READ,
+                QueryParameters.PAGE,
                 request -> listItems(request, LedgerQuery.Builder::setListOvercommittedItems));
         routes.add(
                 "GET",
                 "/v1/items/{sku}",
                 Access.READ,
+                QueryParameters.READ,
                 request -> resolveSku(request).thenCompose(sku -> readItem(request, sku, 200)));
-        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, this::putItem);
+        routes.add("PUT", "/v1/items/{sku}", Access.ADMIN, List.of("verbatim"), this::putItem);
         routes.add(
                 "GET",
                 "/v1/items/{sku}/slices",
                 Access.READ,
+                QueryParameters.PAGE,
                 request -> resolveSku(request).thenCompose(sku -> listSlices(request, sku)));
         routes.add("POST", "/v1/items/{sku}/adjustments", Access.ADMIN, this::adjustItem);
     }

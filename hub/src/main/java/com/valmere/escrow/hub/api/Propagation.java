@@ -11,6 +11,7 @@ import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,7 +33,7 @@ final class Propagation {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/propagation", Routes.Access.READ, this::awaitAllShards);
+        routes.add("GET", "/v1/propagation", Routes.Access.READ, List.of("timeout_ms"), this::awaitAllShards);
     }
 
     /**

@@ -5,6 +5,8 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.Problem;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the parameters in a request's URL and headers. A bad one is a {@link Problem} that names it. */
@@ -12,7 +14,18 @@ public final class QueryParameters {
     public static final int DEFAULT_LIMIT = 1_000;
     public static final int MAX_LIMIT = 10_000;
 
+    /** The query parameters of every read. */
+    public static final List<String> READ = List.of("consistency");
+
+    /** The query parameters of every list. */
+    public static final List<String> PAGE = List.of("after", "limit", "consistency");
+
     private QueryParameters() {}
+
+    /** Returns the query parameters of a list with {@code filters}. */
+    public static List<String> ofFilteredPage(String... filters) {
+        return Stream.concat(Stream.of(filters), PAGE.stream()).toList();
+    }
 
     public static boolean allowsStale(HttpRequest request) {
         String consistency = request.getQueryParameter("consistency");

@@ -23,7 +23,8 @@ record RecountEndpoint(Pages pages) {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/recounts", Routes.Access.READ, this::listRecounts);
+        routes.add(
+                "GET", "/v1/recounts", Routes.Access.READ, QueryParameters.ofFilteredPage("store"), this::listRecounts);
     }
 
     private CompletableFuture<HttpResponse> listRecounts(HttpRequest request) {

@@ -74,18 +74,19 @@ final class StoreEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/stores", Access.READ, this::listStores);
+        routes.add("GET", "/v1/stores", Access.READ, QueryParameters.PAGE, this::listStores);
         routes.add(
                 "GET",
                 "/v1/stores/{store}",
                 Access.READ,
+                QueryParameters.READ,
                 request -> readStore(request).thenApply(store -> HttpResponse.ofJson(200, store)));
-        routes.add("GET", "/v1/stores/{store}/slices", Access.READ, this::listSlices);
-        routes.add("GET", "/v1/stores/{store}/stock", Access.READ, this::listStock);
+        routes.add("GET", "/v1/stores/{store}/slices", Access.READ, QueryParameters.PAGE, this::listSlices);
+        routes.add("GET", "/v1/stores/{store}/stock", Access.READ, QueryParameters.PAGE, this::listStock);
         routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
         routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, this::fenceStore);
-        routes.add("GET", "/v1/links", Access.READ, _ -> listLinks());
+        routes.add("GET", "/v1/links", Access.READ, QueryParameters.READ, _ -> listLinks());
     }
 
     private CompletableFuture<HttpResponse> listStores(HttpRequest request) {

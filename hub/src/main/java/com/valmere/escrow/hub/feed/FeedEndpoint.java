@@ -51,11 +51,13 @@ public final class FeedEndpoint {
                 "GET",
                 "/v1/feed",
                 Routes.Access.READ,
+                QueryParameters.ofFilteredPage("sources"),
                 request -> new PageRead(request, request.getQueryParameter("after")).readPage());
         routes.add(
                 "POST",
                 "/v1/feed",
                 Routes.Access.READ,
+                QueryParameters.ofFilteredPage("sources"),
                 request -> new PageRead(request, parseBody(request)).readPage());
     }
 

@@ -32,6 +32,16 @@ class ValidationTest {
         GET  | /v1/feed?after=a-b                | ``                                              | after
         GET  | /v1/external-actions?state=lost   | ``                                              | state
         GET  | /v1/propagation?timeout_ms=99999  | ``                                              | timeout_ms
+        GET  | /v1/stores/1/operations?business_date=2027-01-08 | ``                               | business_date
+        GET  | /v1/items?limit=5&blocked         | ``                                              | blocked
+        GET  | /v1/items?limit=5&limit=6         | ``                                              | limit
+        GET  | /v1/items?limit                   | ``                                              | limit
+        GET  | /v1/summary?limit=5               | ``                                              | limit
+        PUT  | /v1/items/a?dry_run=1             | {'name':'Apple'}                                | dry_run
+        POST | /v1/imports/products?update=yes   | {'rows':[]}                                     | update
+        POST | /v1/imports/stock                 | {'rows':[{'store':1,'sku':'a','stock':-1}]}     | rows[0].stock
+        POST | /v1/imports/stock                 | {'rows':[{'store':1,'sku':'a','stock':1}]}      | rows[0].sku
+        PUT  | /v1/settings                      | {'found_limit':-1}                              | found_limit
         PUT  | /v1/items/a                       | {'blocked':'yes'}                               | blocked
         PUT  | /v1/items/a                       | {'oversell_limit':-1}                           | oversell_limit
         PUT  | /v1/items/a                       | {'stock':5}                                     | stock

@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.json;
 import static java.util.Objects.requireNonNull;
 
 import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
@@ -155,7 +156,8 @@ public final class OperationParser {
         return fields.code == null ? null : createGiftCard(fields.code, fields.amount);
     }
 
-    private Operation.GiftCardAmount createGiftCard(String code, long amount) {
+    private Operation.GiftCardAmount createGiftCard(String text, long amount) {
+        String code = GiftCardCodes.canonicalizeCode(text);
         int suffixLength = Math.min(CODE_SUFFIX_LENGTH, code.codePointCount(0, code.length()));
         String suffix = code.substring(code.offsetByCodePoints(code.length(), -suffixLength));
         return new Operation.GiftCardAmount(hasher.computeKey(code), suffix, amount);

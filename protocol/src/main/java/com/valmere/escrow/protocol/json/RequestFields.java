@@ -8,8 +8,9 @@ import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.StrictJsonReader.Schema;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,7 +62,7 @@ final class RequestFields {
 
     private final ToLongFunction<String> catalog;
     private final @Nullable OperationType type;
-    private final Set<String> countedSkus;
+    private final LongSet countedKeys;
     private final Fingerprint linesFingerprint = new Fingerprint();
     private String till = "";
     private long sequence;
@@ -71,7 +72,7 @@ final class RequestFields {
 
     private RequestFields(@Nullable OperationType type, ToLongFunction<String> catalog) {
         this.type = type;
-        this.countedSkus = type == OperationType.COUNT ? new HashSet<>() : Set.of();
+        this.countedKeys = type == OperationType.COUNT ? new LongOpenHashSet() : LongSet.of();
         this.catalog = catalog;
     }
 
@@ -152,13 +153,12 @@ final class RequestFields {
         }
         unitPrice = Line.NO_PRICE;
         readObject(reader, LINE);
-        String canonicalSku = Skus.canonicalize(sku);
-        if (type == OperationType.COUNT && !countedSkus.add(canonicalSku)) {
+        long itemKey = catalog.applyAsLong(sku);
+        if (type == OperationType.COUNT && itemKey >= 0 && !countedKeys.add(itemKey)) {
             throw InvalidRequestException.ofField(
                     "lines[" + (lineCount - 1) + "].sku", "repeats the item " + sku + "; send its total in one line");
         }
-        linesFingerprint.addText(canonicalSku).addLong(quantity).addLong(unitPrice);
-        long itemKey = catalog.applyAsLong(canonicalSku);
+        linesFingerprint.addText(Skus.canonicalize(sku)).addLong(quantity).addLong(unitPrice);
         if (itemKey >= 0) {
             lines.add(new Line(itemKey, quantity, unitPrice));
         } else {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol.json;
 
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
 import java.util.Arrays;
 import java.util.List;
@@ -123,7 +124,8 @@ public final class StrictJsonReader {
     public long readAccountKey() {
         String account = readText(1, Keys.MAX_ACCOUNT_LENGTH);
         if (!Keys.isValidAccount(account)) {
-            throw createError("must contain only digits");
+            throw createError("must contain only digits"
+                    + Identifiers.findDefect(account).map(", but "::concat).orElse(""));
         }
         return Keys.ofAccount(account);
     }

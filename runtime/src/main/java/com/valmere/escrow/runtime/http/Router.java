@@ -7,6 +7,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,13 @@ import org.slf4j.LoggerFactory;
 public final class Router implements Routes {
     private static final Logger LOGGER = LoggerFactory.getLogger(Router.class);
 
-    private record Route(String method, String pathTemplate, List<String> segments, Access access, Handler handler) {
+    private record Route(
+            String method,
+            String pathTemplate,
+            List<String> segments,
+            Access access,
+            List<String> queryParameters,
+            Handler handler) {
         boolean matchesPath(String[] pathSegments) {
             if (pathSegments.length != segments.size()) {
                 return false;
@@ -44,8 +51,9 @@ public final class Router implements Routes {
     private final Map<String, Match> matchByPath = new ConcurrentHashMap<>();
 
     @Override
-    public void add(String method, String pathTemplate, Access access, Handler handler) {
-        routes.add(new Route(method, pathTemplate, List.of(pathTemplate.split("/", -1)), access, handler));
+    public void add(String method, String pathTemplate, Access access, List<String> queryParameters, Handler handler) {
+        routes.add(new Route(
+                method, pathTemplate, List.of(pathTemplate.split("/", -1)), access, queryParameters, handler));
     }
 
     /**
@@ -113,13 +121,36 @@ public final class Router implements Routes {
         /** Splits {@link #invoke} in two. This part may run on any thread, and the result on the node's event loop. */
         public Supplier<CompletableFuture<HttpResponse>> prepareCall(
                 Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited) {
-            Request request = new Request(this, headerLookup, body, isAwaited);
             try {
+                Request request = new Request(this, parseQuery(), headerLookup, body, isAwaited);
                 Handler handler = route.handler().prepareHandler(request);
                 return () -> runHandler(handler, request);
             } catch (RuntimeException e) {
                 return () -> CompletableFuture.completedFuture(describeFailure(e));
             }
+        }
+
+        /** An ignored parameter would pass for an applied filter. Probes and browsers add their own to public paths. */
+        private Map<String, String> parseQuery() {
+            if (query.isEmpty()) {
+                return Map.of();
+            }
+            Map<String, String> parameters = new HashMap<>();
+            for (String pair : query.split("&", -1)) {
+                String[] parts = pair.split("=", 2);
+                String name = decode("query", parts[0]);
+                if (route.queryParameters().contains(name)) {
+                    if (parameters.put(name, parts.length == 1 ? "" : decode(name, parts[1])) != null) {
+                        throw Problem.ofInvalidField(name, "appears twice in the query");
+                    }
+                } else if (!pair.isEmpty() && route.access() != Access.PUBLIC) {
+                    String names =
+                            route.queryParameters().isEmpty() ? "none" : String.join(", ", route.queryParameters());
+                    throw Problem.ofInvalidField(
+                            name, "is not a query parameter of this endpoint, which takes " + names);
+                }
+            }
+            return parameters;
         }
 
         private CompletableFuture<HttpResponse> runHandler(Handler handler, Request request) {
@@ -148,7 +179,11 @@ public final class Router implements Routes {
     }
 
     private record Request(
-            Match match, Function<String, @Nullable String> headerLookup, byte[] body, BooleanSupplier isAwaited)
+            Match match,
+            Map<String, String> queryParameters,
+            Function<String, @Nullable String> headerLookup,
+            byte[] body,
+            BooleanSupplier isAwaited)
             implements HttpRequest {
         @Override
         public String getPathParameter(String name) {
@@ -159,13 +194,7 @@ public final class Router implements Routes {
 
         @Override
         public @Nullable String getQueryParameter(String name) {
-            String prefix = name + "=";
-            for (String pair : match.query.split("&", -1)) {
-                if (pair.startsWith(prefix)) {
-                    return decode(name, pair.substring(prefix.length()));
-                }
-            }
-            return null;
+            return queryParameters.get(name);
         }
 
         @Override
@@ -182,13 +211,13 @@ public final class Router implements Routes {
         public boolean isAbandoned() {
             return !isAwaited.getAsBoolean();
         }
+    }
 
-        private static String decode(String name, String value) {
-            try {
-                return URLDecoder.decode(value, StandardCharsets.UTF_8);
-            } catch (IllegalArgumentException e) {
-                throw Problem.ofInvalidField(name, "has a malformed percent escape");
-            }
+    private static String decode(String name, String value) {
+        try {
+            return URLDecoder.decode(value, StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw Problem.ofInvalidField(name, "has a malformed percent escape");
         }
     }
 }

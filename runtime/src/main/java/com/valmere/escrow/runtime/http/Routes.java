@@ -1,5 +1,6 @@
 package com.valmere.escrow.runtime.http;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP endpoints of a node. */
@@ -29,6 +30,15 @@ public interface Routes {
         }
     }
 
-    /** Adds an endpoint. A segment of {@code pathTemplate} in braces is a parameter: {@code /v1/items/{sku}}. */
-    void add(String method, String pathTemplate, Access access, Handler handler);
+    /**
+     * Adds an endpoint. A segment of {@code pathTemplate} in braces is a parameter: {@code /v1/items/{sku}}.
+     *
+     * @param queryParameters the names that a request may have. Any other gets 400, unless {@code access} is public.
+     */
+    void add(String method, String pathTemplate, Access access, List<String> queryParameters, Handler handler);
+
+    /** Adds an endpoint without query parameters. */
+    default void add(String method, String pathTemplate, Access access, Handler handler) {
+        add(method, pathTemplate, access, List.of(), handler);
+    }
 }

@@ -21,6 +21,7 @@ public record CatalogEndpoint(StoreStateMachine stateMachine) {
                 "GET",
                 "/v1/catalog",
                 Routes.Access.TILL,
+                List.of("shard", "after"),
                 request -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, readTail(request))));
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.api;
 
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.OperationRule;
@@ -115,7 +116,7 @@ record Responses(int store, Catalog catalog) {
         Refusal refusal = outcome.getRefusal();
         EncodedRequest request = outcome.getRequest();
         String code = getApiName(refusal.getCode(), "CODE_");
-        Problem problem = new Problem(409, code, getDetail(refusal.getCode()))
+        Problem problem = new Problem(409, code, getDetail(refusal))
                 .addMember("store", store)
                 .addMember("till", request.getTill())
                 .addMember("sequence", request.getSequence())
@@ -171,14 +172,17 @@ record Responses(int store, Catalog catalog) {
         return constant.name().substring(prefix.length()).toLowerCase(Locale.ROOT);
     }
 
-    private static String getDetail(Refusal.Code code) {
-        return switch (code) {
+    private static String getDetail(Refusal refusal) {
+        return switch (refusal.getCode()) {
             case CODE_INSUFFICIENT_STOCK -> "the store cannot obtain the quantities in short_lines";
             case CODE_INSUFFICIENT_POINTS -> "the store cannot obtain redeem_points from the account";
-            case CODE_INSUFFICIENT_FUNDS -> "the store cannot obtain gift_card.amount from the card";
+            case CODE_INSUFFICIENT_FUNDS ->
+                "the store cannot obtain gift_card.amount from the card, or no card has gift_card.code";
             case CODE_BLOCKED_WHILE_PARTITIONED -> "this operation needs the hub, and the store was cut off";
             case CODE_ALREADY_EXISTS -> "the account or gift card exists already";
-            case CODE_UNKNOWN_ITEM -> "the store's catalog does not have the items in skus";
+            case CODE_UNKNOWN_ITEM ->
+                "the store's catalog does not have the items in skus, such as "
+                        + Identifiers.describeIdentifier(refusal.getSkus(0));
             case CODE_ITEM_BLOCKED -> "the items in skus are blocked from sale";
             case CODE_VOIDED -> "this till and sequence were voided before the request arrived";
             case CODE_ALREADY_VOIDED -> "the original was voided already";

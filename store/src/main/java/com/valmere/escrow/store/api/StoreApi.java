@@ -64,7 +64,14 @@ public final class StoreApi {
         routes.add(
                 "GET", "/v1/rules", Routes.Access.TILL, _ -> CompletableFuture.completedFuture(Responses.listRules()));
         for (Endpoint endpoint : endpoints) {
-            routes.add(endpoint.method(), endpoint.pathTemplate(), Routes.Access.TILL, new EndpointHandler(endpoint));
+            // A store shares some reads with the hub API, and its own are always current.
+            List<String> queryParameters = endpoint.method().equals("GET") ? List.of("consistency") : List.of();
+            routes.add(
+                    endpoint.method(),
+                    endpoint.pathTemplate(),
+                    Routes.Access.TILL,
+                    queryParameters,
+                    new EndpointHandler(endpoint));
         }
     }
 

@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.api;
 
+import com.valmere.escrow.protocol.GiftCardCodes;
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
@@ -114,7 +116,8 @@ final class TillReads {
         return readView(() -> {
             long key = state.getCatalog().findKey(sku);
             if (key == Catalog.UNKNOWN_ITEM) {
-                throw new Problem(404, "unknown_item", "the store has no item with sku " + sku);
+                throw new Problem(
+                        404, "unknown_item", "the store has no item with sku " + Identifiers.describeIdentifier(sku));
             }
             Mode mode = link.getMode();
             Slices slices = state.getSlices();
@@ -193,8 +196,12 @@ final class TillReads {
             throw new Problem(503, "hub_unavailable", "the hub did not answer; send the request again");
         } else if (!balance.getExists()) {
             throw isAccount
-                    ? new Problem(404, "unknown_account", "there is no such account")
-                    : new Problem(404, "unknown_gift_card", "no gift card has this code");
+                    ? new Problem(404, "unknown_account", "there is no such account; its leading zeros count")
+                    : new Problem(
+                            404,
+                            "unknown_gift_card",
+                            "no gift card has this code; a code has " + GiftCardCodes.CODE_LENGTH
+                                    + " letters and digits");
         } else {
             view.put("balance", Math.max(0, balance.getBalance()));
             view.put("debt", Math.max(0, -balance.getBalance()));

@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.api;
 
+import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;

@@ -60,8 +60,20 @@ public final class Catalog {
         return itemCounts[shard - 1];
     }
 
-    /** Returns the key of {@code sku} in any spelling, or {@link #UNKNOWN_ITEM}. */
+    /** Returns the key of {@code sku} in any spelling or form, or {@link #UNKNOWN_ITEM}. */
     public long findKey(String sku) {
+        long key = findExactKey(sku);
+        return key != UNKNOWN_ITEM
+                ? key
+                : Skus.listLookupSkus(sku).stream()
+                        .skip(1)
+                        .mapToLong(this::findExactKey)
+                        .filter(otherKey -> otherKey != UNKNOWN_ITEM)
+                        .findFirst()
+                        .orElse(UNKNOWN_ITEM);
+    }
+
+    private long findExactKey(String sku) {
         long number = encodeNumber(sku);
         byte[] bytes = number == NOT_NUMERIC ? sku.getBytes(UTF_8) : ByteArrays.EMPTY_ARRAY;
         int hash = number == NOT_NUMERIC ? hashText(bytes, 0, bytes.length) : hashNumber(number);

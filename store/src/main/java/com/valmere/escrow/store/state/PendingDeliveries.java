@@ -5,7 +5,6 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLine;
-import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.Fingerprint;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -60,7 +59,7 @@ public final class PendingDeliveries {
     List<EncodedRequest> takeKnownLines(Catalog catalog) {
         List<EncodedRequest> deliveries = new ArrayList<>();
         lines.removeIf(pending -> {
-            long itemKey = catalog.findKey(Skus.canonicalize(pending.getLine().getSku()));
+            long itemKey = catalog.findKey(pending.getLine().getSku());
             if (itemKey == Catalog.UNKNOWN_ITEM) {
                 return false;
             }

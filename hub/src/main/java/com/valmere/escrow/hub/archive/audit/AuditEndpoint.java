@@ -49,8 +49,8 @@ public final class AuditEndpoint {
     }
 
     public void registerRoutes(Routes routes) {
-        routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, this::putAudit);
-        routes.add("PUT", "/v1/checkpoints/{id}", Routes.Access.ADMIN, this::putCheckpoint);
+        routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, List.of("delay_ms", "book_gaps"), this::putAudit);
+        routes.add("PUT", "/v1/checkpoints/{id}", Routes.Access.ADMIN, List.of("retention_days"), this::putCheckpoint);
     }
 
     private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {

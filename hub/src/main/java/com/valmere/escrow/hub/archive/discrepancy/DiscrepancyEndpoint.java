@@ -60,7 +60,7 @@ public final class DiscrepancyEndpoint {
     }
 
     public void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/discrepancies", Routes.Access.READ, this::listDiscrepancies);
+        routes.add("GET", "/v1/discrepancies", Routes.Access.READ, QueryParameters.PAGE, this::listDiscrepancies);
     }
 
     private CompletableFuture<HttpResponse> listDiscrepancies(HttpRequest request) {

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP endpoints of a store's history. */
@@ -16,8 +17,14 @@ public final class HistoryEndpoints {
     }
 
     public void registerRoutes(Routes routes) {
-        routes.add("GET", "/v1/stores/{store}/operations", Routes.Access.READ, this::listOperations);
-        routes.add("GET", "/v1/stores/{store}/operations/{till}/{sequence}", Routes.Access.READ, this::getOperation);
+        routes.add(
+                "GET", "/v1/stores/{store}/operations", Routes.Access.READ, QueryParameters.PAGE, this::listOperations);
+        routes.add(
+                "GET",
+                "/v1/stores/{store}/operations/{till}/{sequence}",
+                Routes.Access.READ,
+                QueryParameters.READ,
+                this::getOperation);
     }
 
     private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {

@@ -1,0 +1,37 @@
+package com.valmere.escrow.protocol;
+
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/** A gift-card code has 20 characters of Crockford's base 32, which is 100 random bits. */
+public final class GiftCardCodes {
+    public static final int CODE_LENGTH = 20;
+
+    private static final String ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+    private static final Pattern CODE = Pattern.compile("[" + ALPHABET + "]{" + CODE_LENGTH + "}");
+    private static final Pattern SEPARATOR = Pattern.compile("[\\p{Z}\\p{Pd}\\p{Cf}]");
+
+    private GiftCardCodes() {}
+
+    public static String generateCode(RandomGenerator random) {
+        StringBuilder code = new StringBuilder(CODE_LENGTH);
+        random.ints(CODE_LENGTH, 0, ALPHABET.length()).forEach(digit -> code.append(ALPHABET.charAt(digit)));
+        return code.toString();
+    }
+
+    /**
+     * Returns the code that was typed as {@code text}: in any case, in groups, or with the letters that the alphabet
+     * omits because they look like digits. Returns text that is no code unchanged.
+     */
+    public static String canonicalizeCode(String text) {
+        String code = SEPARATOR
+                .matcher(text)
+                .replaceAll("")
+                .toUpperCase(Locale.ROOT)
+                .replace('O', '0')
+                .replace('I', '1')
+                .replace('L', '1');
+        return CODE.matcher(code).matches() ? code : text;
+    }
+}
