@@ -1325,7 +1325,7 @@ paths:
                             properties:
                               kind: {enum: [item, account, gift_card]}
                               name: {type: string}
-                              field: {enum: [balance, sold]}
+                              field: {enum: [balance, sold, unlocated]}
                               ledger_value: {type: [integer, 'null']}
                               history_value: {type: integer}
                         unbooked_stores: {type: array, items: {type: integer}}

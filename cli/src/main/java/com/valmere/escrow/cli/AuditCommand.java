@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
         name = "audit",
         description = {
             "Recomputes every balance from the archived history, and compares it with each hub.",
-            "With --dir, it also compares each store's slices with the hubs' record.",
+            "With --dir, it also compares each store's slices and stock records with the hubs'.",
             "Exits 1 on a difference, or if a hub cannot be audited. The chain may keep selling; the slices of a store"
                     + " that is selling, cut off or stopped are skipped, and the store is named."
         },

@@ -92,6 +92,7 @@ class BadInputTest {
                 "");
         assertProblem(hubs.sendRequest("GET", "/v1/compensations?limit=0", null), 400, "limit");
         assertProblem(hubs.sendRequest("GET", "/v1/stores/one/operations", null), 400, "store");
+        assertProblem(chain.createTill(1).getApi().sendRequest("GET", item + "?store=2", null), 400, "store");
         assertProblem(hubs.sendRequest("GET", item + "?consistency=any", null), 400, "consistency");
         assertProblem(hubs.sendRequest("GET", item + "-absent", null), 404, "");
         assertThat(chain.getHubs().getItem(sku).onHand()).isEqualTo(900);

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Compares the slices at every store node with each hub's record of them. The two are comparable only at the same
+ * Compares the slices and stock records at every store node with each hub's record of them. The two are comparable only at the same
  * position and directive, so a node may take several attempts, and one that keeps selling is skipped.
  */
 final class SliceComparison {
@@ -49,8 +49,10 @@ final class SliceComparison {
                     for (SliceDigest expected : hub.getValue().getOrDefault(id.group(), List.of())) {
                         isShardCompared |= expected.isComparableWith(actual);
                         if (expected.isComparableWith(actual) && expected.digest() != actual.digest()) {
-                            differences.add("%s: at position %d its slices differ from the record of %s"
-                                    .formatted(id, actual.position(), NodeId.ofHub(hub.getKey(), actual.shard())));
+                            differences.add(
+                                    "%s: at position %d its slices or stock records differ from the record of %s"
+                                            .formatted(
+                                                    id, actual.position(), NodeId.ofHub(hub.getKey(), actual.shard())));
                         }
                     }
                 }

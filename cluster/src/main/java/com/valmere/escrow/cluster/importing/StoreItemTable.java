@@ -140,14 +140,15 @@ final class StoreItemTable implements ImportTable {
     }
 
     private Item readItem(CsvRow row) {
-        String sku = Skus.listLookupSkus(row.getSku("sku")).stream()
+        String spelling = row.getSku("sku");
+        String sku = Skus.listLookupSkus(spelling).stream()
                 .filter(chainKeys.isKnownSku())
                 .findFirst()
                 .orElseThrow(() -> row.createError(
                         "sku",
                         "is not an item of this chain. Check its leading zeros, or run 'import products' first."));
         return itemsByCanonicalSku.computeIfAbsent(sku, _ -> {
-            skus.add(sku);
+            skus.add(spelling);
             return new Item(skus.size() - 1, Skus.getShard(sku, BUCKET_COUNT) - 1);
         });
     }

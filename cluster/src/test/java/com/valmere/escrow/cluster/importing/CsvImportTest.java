@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.SpreadsheetText;
 import com.valmere.escrow.cluster.importing.CsvImport.Subject;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.ByteArrayInputStream;
@@ -11,12 +12,17 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 class CsvImportTest {
     private static final Set<String> UNKNOWN_SKUS = Set.of("absent", "00000004252614");
@@ -68,6 +74,10 @@ class CsvImportTest {
                     4.00638E+12,Pen,each,5     | column sku, value "4.00638E+12": is in scientific notation
                     "4,00638E+12",Pen,each,5   | column sku, value "4,00638E+12": is in scientific notation
                     4006381333931.0,Pen,each,5 | column sku, value "4006381333931.0": was formatted as a number
+                    101446.0,Pen,each,5        | column sku, value "101446.0": was formatted as a number
+                    "101,446",Pen,each,5       | column sku, value "101,446": was formatted as a number
+                    0 42100 00526 4,Pen,each,5 | is the barcode 042100005264
+                    12345678905,Pen,each,5     | column sku, value "12345678905": is also on line 2
                     ,Pen,each,5                | column sku, value "": is empty
                     B-2,Gouda,gram,1           | column sku, value "B-2": is also on line 3
                     12345678905000000000000000000000000000000000000000000000000000000,Pen,each,1 | at most 64 characters
@@ -98,6 +108,107 @@ class CsvImportTest {
         assertThatThrownBy(() -> readRows(Subject.PRODUCTS, HEADER + "A,\"Pen,each,1\nB,Ink,each,2\n"))
                 .isInstanceOf(CommandException.class)
                 .hasMessageContainingAll("line 2", "quotation marks");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                HEADER + "Q1,\"Family pizza,each,5\nQ2,Cola,each,60\nQ3,Pizza 12\",each,700\n",
+                HEADER + "Q1,\"Family pizza,each,5\rQ3,Pizza 12\",each,700\r",
+                HEADER + "Q1,\"Family pizza,each,5\nQ2,\"Cola\",each,60\n",
+                "sku,name,unit,stock,note\nQ1,Pizza,each,5,\"\nQ2,Cola,each,60,\"\n"
+            })
+    void rejectsStrayQuotationMarksThatEncloseRows(String content) {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, content))
+                .hasMessageContainingAll("line 2", "quotation marks");
+    }
+
+    @Test
+    void readsAWrappedCellWithSeparators() throws IOException {
+        assertThat(readRows(Subject.PRODUCTS, HEADER + "A,\"Nuts, salted, 200 g\nalmond, cashew, pecan\",each,1\n"))
+                .hasSize(1);
+    }
+
+    @Test
+    void pointsAProductFileWithAStoreColumnToImportStock() {
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, "Store ID," + HEADER + "1,A,Pen,each,12\n"))
+                .hasMessageContainingAll("line 1", "import stock");
+    }
+
+    @Test
+    void rowsThatDifferInAnExtraColumnAreNotRepeats() {
+        Map.of(
+                        Subject.PRODUCTS, "branch," + HEADER + "North,A,Pen,each,12\nSouth,A,Pen,each,12\n",
+                        Subject.STOCK, "store,sku,stock,shelf\n1,A,12,front\n1,A,12,back\n",
+                        Subject.ACCOUNTS, "account,points,home_store,year\n7,10,1,2025\n7,10,1,2026\n")
+                .forEach((subject, content) -> assertThatThrownBy(() -> readRows(subject, content))
+                        .hasMessageContainingAll("line 3, ", "is also on line 2"));
+    }
+
+    @Test
+    void listsEveryInvalidRowOfStock() {
+        assertThatThrownBy(() -> readRows(
+                        Subject.STOCK,
+                        "store,sku,stock\n1,042100005264,5\n1,04252614,6\n9,A,1\n1,absent,1\n1,B,-1\n1,C,\n"))
+                .hasMessageContainingAll(
+                        "line 3, column sku, value \"042100005264\": is also on line 2",
+                        "line 4, column store, value \"9\": is not a store",
+                        "line 5, column sku, value \"absent\": is not an item",
+                        "line 6, column stock, value \"-1\": is negative",
+                        "line 7, column stock, value \"\": must be a number");
+    }
+
+    @Test
+    void findsRepeatsAndConflictsAmongRowsInTheSpillFile() throws IOException {
+        String rows = IntStream.rangeClosed(1, 5_000)
+                .mapToObj(store -> store + ",A," + store + "\n")
+                .collect(Collectors.joining());
+        String content = "store,sku,units_per_day\n" + rows;
+
+        assertThat(readRows(Subject.DEMAND, content + rows))
+                .isEqualTo(IntStream.rangeClosed(1, 5_000)
+                        .mapToObj("{\"store\":%1$d,\"sku\":\"A\",\"units_per_day\":%1$d.0}"::formatted)
+                        .toList());
+        assertThatThrownBy(() -> readRows(Subject.DEMAND, content + "2,A,3\n"))
+                .hasMessageContainingAll("line 5002, ", "is also on line 3,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "007",
+                "101446.0",
+                "1,200",
+                "12E5",
+                "4.0E+12",
+                "3-4",
+                "-A",
+                "=\"1\"",
+                "'7",
+                "'Nduja",
+                "a;=b",
+                "a;'=b",
+                " milk",
+                "milk ",
+                "milk '",
+                "12\""
+            })
+    void importsExportedTextUnchanged(String text) throws IOException {
+        String cell = '"' + SpreadsheetText.protectText(text).replace("\"", "\"\"") + '"';
+
+        String row = readRows(Subject.PRODUCTS, "sku,name,unit,on_hand,debt\n" + cell + "," + cell + ",each,5,0\n")
+                .getFirst();
+
+        assertThat(Json.MAPPER.readTree(row)).map(JsonNode::asString).containsExactly(text, text, "each", "5");
+    }
+
+    @Test
+    void importsExportedAccountsExceptParkedPoints() throws IOException {
+        String content = "account,balance,debt,held,imported,is_parked\n'007,10,0,10,25,false\n";
+
+        assertThat(readRows(Subject.ACCOUNTS, content)).containsExactly("{\"account\":\"007\",\"points\":10}");
+        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, content + "'8,5,0,0,0,true\n"))
+                .hasMessageContaining("line 3, column is_parked");
     }
 
     @Test

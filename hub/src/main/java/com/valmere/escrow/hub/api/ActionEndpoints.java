@@ -36,7 +36,11 @@ final class ActionEndpoints {
 
     void registerRoutes(Routes routes) {
         routes.add(
-                "GET", "/v1/external-actions", Access.READ, QueryParameters.ofFilteredPage("state"), this::listActions);
+                "GET",
+                "/v1/external-actions",
+                Access.READ,
+                QueryParameters.ofFilteredPage("state", "is_resolved"),
+                this::listActions);
         routes.add(
                 "GET",
                 "/v1/external-actions/{id}",

@@ -24,6 +24,12 @@ public final class LedgerView implements AutoCloseable {
         void accept(long key, long balance, long hubCredits, long sold, boolean isParked);
     }
 
+    public interface StockConsumer {
+        void accept(long key, long balance, long unlocated, long recordedStock);
+    }
+
+    private static final BitSet NO_ITEMS = new BitSet();
+
     private record FrozenHolder(int store, BitSet sharedItems, long appliedDirective) implements Holder {
         @Override
         public int getStore() {
@@ -100,6 +106,16 @@ public final class LedgerView implements AutoCloseable {
             Escrow escrow = frozenTable.getBalance(index);
             consumer.accept(
                     escrow.getKey(), escrow.getBalance(), escrow.getImported(), 0, escrow.hasFlag(Escrow.Flag.PARKED));
+        }
+    }
+
+    /** Passes each item's unlocated stock, and the sum of its stock records, which the ledger does not derive it from. */
+    public void forEachItemStock(StockConsumer consumer) {
+        for (int index = 0; index < frozenTable.getItemCount(); index++) {
+            Item item = frozenTable.getItem(index);
+            long[] recordedStock = {0};
+            item.forEachCellStore(store -> recordedStock[0] += item.getStock(new FrozenHolder(store, NO_ITEMS, 0)));
+            consumer.accept(item.getKey(), item.getBalance(), item.getUnlocated(), recordedStock[0]);
         }
     }
 

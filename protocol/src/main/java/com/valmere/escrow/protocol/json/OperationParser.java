@@ -48,7 +48,7 @@ public final class OperationParser {
     private final ToLongFunction<String> catalog;
     private final GiftCardHasher hasher;
 
-    /** @param catalog maps a canonical sku to its item key, or to a negative number if there is no such item */
+    /** @param catalog maps a sku, in any spelling, to its item key, or to a negative number if there is no such item */
     public OperationParser(ToLongFunction<String> catalog, GiftCardHasher hasher) {
         this.catalog = catalog;
         this.hasher = hasher;

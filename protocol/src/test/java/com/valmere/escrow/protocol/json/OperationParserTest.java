@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +28,8 @@ class OperationParserTest {
 
     private static final GiftCardHasher HASHER = GiftCardHasher.createInsecure();
 
-    private final OperationParser parser = new OperationParser(sku -> CATALOG.getOrDefault(sku, -1L), HASHER);
+    private final OperationParser parser =
+            new OperationParser(sku -> CATALOG.getOrDefault(Skus.canonicalize(sku), -1L), HASHER);
 
     @Test
     void parsesEveryFieldOfASale() {

@@ -141,7 +141,7 @@ final class AuditCoordinator {
     private static HubAudit.Difference describeDifference(
             ShardAudit.Difference difference, LongFunction<String> skuOfKey) {
         long key = difference.getKey();
-        String field = difference.getIsSold() ? "sold" : "balance";
+        String field = difference.getIsSold() ? "sold" : difference.getIsUnlocated() ? "unlocated" : "balance";
         Long ledgerValue = difference.hasLedgerValue() ? difference.getLedgerValue() : null;
         long historyValue = difference.getHistoryValue();
         if (Keys.isItem(key)) {

@@ -29,7 +29,7 @@ public record HubAudit(
     /**
      * @param kind "item", "account" or "gift_card"
      * @param name the sku, the account or the gift card's key in hexadecimal
-     * @param field "balance" or "sold"
+     * @param field "balance", "sold" or "unlocated"
      * @param ledgerValue null if the ledger lacks the key
      */
     public record Difference(

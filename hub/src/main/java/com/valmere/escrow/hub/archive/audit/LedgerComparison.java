@@ -37,6 +37,7 @@ final class LedgerComparison {
         laterIssues = sums.getSums(Kind.KIND_LATER_ISSUE);
         addBookedSums(sums);
         ledger.forEach(this::compareKey);
+        ledger.forEachItemStock(this::compareStock);
         reportKeysMissingFromLedger();
         listUnbookedRebuilds().forEach(rebuild -> audit.addUnbookedStores(rebuild.getStore()));
         for (SliceDigest digest : ledger.computeSliceDigests()) {
@@ -116,6 +117,14 @@ final class LedgerComparison {
                         : createDifference(key, historySold).setIsSold(true).setLedgerValue(ledgerSold));
         unexplainedSums.getSums(Kind.KIND_SOLD).put(key, ledgerSold - historySold);
         unexplainedSums.getSums(Kind.KIND_CHANGE).put(key, balance - historyBalance + ledgerSold - historySold);
+    }
+
+    private void compareStock(long key, long balance, long unlocated, long recordedStock) {
+        if (unlocated != balance - recordedStock) {
+            addDifference(createDifference(key, balance - recordedStock)
+                    .setIsUnlocated(true)
+                    .setLedgerValue(unlocated));
+        }
     }
 
     private void reportKeysMissingFromLedger() {
