@@ -989,7 +989,10 @@ paths:
       tags: [hub]
       operationId: listLinks
       summary: List when the shard leaders last heard from each store
+      description: Without `limit`, one page holds every store.
       parameters:
+        - $ref: '#/components/parameters/After'
+        - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/Consistency'
       responses:
         '200':
@@ -997,7 +1000,7 @@ paths:
           content:
             application/json:
               schema:
-                type: object
+                $ref: '#/components/schemas/Page'
                 required: [links]
                 properties:
                   links: {type: array, items: {$ref: '#/components/schemas/Link'}}

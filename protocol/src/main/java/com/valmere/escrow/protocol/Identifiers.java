@@ -50,11 +50,10 @@ public final class Identifiers {
                 : Optional.empty();
     }
 
-    /** Returns {@code identifier} in quotation marks, followed by its defect if it has one, for an error message. */
+    /** Returns {@code identifier} for an error message, with its defect if it has one. */
     public static String describeIdentifier(String identifier) {
-        return '"'
-                + identifier
-                + '"'
-                + findDefect(identifier).map(", which "::concat).orElse("");
+        return findDefect(identifier)
+                .map(defect -> '"' + identifier + "\", which " + defect)
+                .orElse(identifier);
     }
 }

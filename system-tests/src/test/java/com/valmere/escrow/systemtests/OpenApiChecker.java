@@ -56,6 +56,27 @@ final class OpenApiChecker {
         return operations;
     }
 
+    /** Asserts that the server refuses an unknown query parameter, and that it accepts each documented one. */
+    void checkQueryParameters(ApiClient api, Operation operation) {
+        JsonNode description = document.at(getPointer(operation.method, operation.path));
+        if (description.has("security")) {
+            return;
+        }
+        ApiResponse response = api.sendRequest(operation.method, formatTarget(operation.path) + "?unknown=1", null);
+        assertThat(response.status()).as("%s", response).isEqualTo(400);
+        assertThat(response.parseJson().path("field").asString()).isEqualTo("unknown");
+        description
+                .path("parameters")
+                .valueStream()
+                .map(parameter -> parameter.has("$ref")
+                        ? document.at(parameter.get("$ref").asString().substring(1))
+                        : parameter)
+                .filter(parameter -> parameter.required("in").asString().equals("query"))
+                .forEach(parameter -> assertThat(response.getText())
+                        .as("%s", operation)
+                        .contains(" " + parameter.required("name").asString()));
+    }
+
     boolean hasParameterValues(Operation operation) {
         return PATH_PARAMETER
                 .matcher(operation.path)
@@ -80,10 +101,8 @@ final class OpenApiChecker {
 
     /** Sends any request, and asserts that the status, content type and body of its response are documented. */
     ApiResponse checkResponse(ApiClient api, String method, String path, @Nullable Object body) {
-        String target =
-                PATH_PARAMETER.matcher(path).replaceAll(name -> pathParameters.getOrDefault(name.group(1), UNUSED_ID));
         ApiResponse response =
-                api.sendRequest(method, target, body, Map.of("Idempotency-Key", pathParameters.get("sku")));
+                api.sendRequest(method, formatTarget(path), body, Map.of("Idempotency-Key", pathParameters.get("sku")));
         checkedOperations.add(method + path);
 
         String responses = getPointer(method, path) + "/responses/";
@@ -99,6 +118,10 @@ final class OpenApiChecker {
             }
         }
         return response;
+    }
+
+    private String formatTarget(String path) {
+        return PATH_PARAMETER.matcher(path).replaceAll(name -> pathParameters.getOrDefault(name.group(1), UNUSED_ID));
     }
 
     private void assertValid(String schemaPointer, JsonNode value) {

@@ -113,6 +113,7 @@ class OpenApiTest {
 
     /** A read must succeed. Any other operation must exist, and answer an invalid request as documented. */
     private void checkRemainingOperation(ApiClient api, Operation operation) {
+        checker.checkQueryParameters(api, operation);
         if (operation.method().equals("GET") && checker.hasParameterValues(operation)) {
             checker.checkExchange(api, "GET", operation.path(), null, 200);
         } else if (!checker.wasChecked(operation)) {

@@ -23,7 +23,6 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -117,19 +116,12 @@ final class ItemEndpoints {
 
     /** Without {@code limit}, lists every store, so that one read gives slices that add up to the item's {@code held}. */
     private CompletableFuture<HttpResponse> listSlices(HttpRequest request, String sku) {
-        int after = QueryParameters.getStoreCursor(request);
-        long limit = request.getIntegerParameter("limit", 1, QueryParameters.MAX_LIMIT, Limits.MAX_STORE_COUNT);
         return shards.query(getShard(sku), LedgerQuery.newBuilder().setGetItemSlices(sku), request)
                 .thenApply(result -> {
-                    List<Slice> slices = result.getSlicesList().stream()
-                            .filter(view -> view.getStore() > after)
-                            .map(Slice::of)
-                            .sorted(Comparator.comparingInt(Slice::store))
-                            .toList();
-                    List<Slice> page = slices.stream().limit(limit).toList();
-                    Integer next = slices.size() > limit ? page.getLast().store() : null;
+                    StoreListPage<Slice> page = StoreListPage.selectPage(
+                            request, result.getSlicesList().stream().map(Slice::of), Slice::store);
                     return HttpResponse.ofJson(
-                            200, new ItemSlices(getOnlyItem(result, sku).getSku(), page, next));
+                            200, new ItemSlices(getOnlyItem(result, sku).getSku(), page.elements(), page.next()));
                 });
     }
 

@@ -63,6 +63,8 @@ final class StoreEndpoints {
     /** {@code gatewayHub} is null if no shard's current leader has heard from the store. */
     record Link(int store, long silenceMs, @Nullable Integer gatewayHub, long reportedPosition) {}
 
+    record LinkPage(List<Link> links, @Nullable Integer next) {}
+
     private final Shards shards;
     private final LedgerRouter router;
     private final Supplier<CompletableFuture<Int2LongMap>> archivedPositions;
@@ -85,8 +87,8 @@ final class StoreEndpoints {
         routes.add("GET", "/v1/stores/{store}/stock", Access.READ, QueryParameters.PAGE, this::listStock);
         routes.add("PUT", "/v1/stores/{store}", Access.ADMIN, this::openStore);
         routes.add("POST", "/v1/stores/{store}/retire", Access.ADMIN, this::retireStore);
-        routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, this::fenceStore);
-        routes.add("GET", "/v1/links", Access.READ, QueryParameters.READ, _ -> listLinks());
+        routes.add("POST", "/v1/stores/{store}/fence", Access.ADMIN, List.of("position"), this::fenceStore);
+        routes.add("GET", "/v1/links", Access.READ, QueryParameters.PAGE, this::listLinks);
     }
 
     private CompletableFuture<HttpResponse> listStores(HttpRequest request) {
@@ -219,14 +221,15 @@ final class StoreEndpoints {
                 .thenApply(store -> HttpResponse.ofJson(200, store));
     }
 
-    private CompletableFuture<HttpResponse> listLinks() {
+    private CompletableFuture<HttpResponse> listLinks(HttpRequest request) {
         return shards.callAll(router::listLinks).thenApply(lists -> {
             Map<Integer, Link> links = new TreeMap<>();
             for (LinkList list : lists) {
                 list.getLinksList()
                         .forEach(view -> links.merge(view.getStore(), toLink(view), StoreEndpoints::mergeLinks));
             }
-            return HttpResponse.ofJson(200, Map.of("links", links.values()));
+            StoreListPage<Link> page = StoreListPage.selectPage(request, links.values().stream(), Link::store);
+            return HttpResponse.ofJson(200, new LinkPage(page.elements(), page.next()));
         });
     }
 

@@ -26,9 +26,10 @@ public record SalvageEndpoints(
 
     public void registerRoutes(Routes routes) {
         routes.add("GET", "/v1/logs", Routes.Access.TILL, _ -> listLogs());
-        routes.add("GET", "/v1/logs/{name}", Routes.Access.TILL, this::readPage);
-        routes.add("GET", "/v1/log-summary", Routes.Access.TILL, this::getSummary);
-        routes.add("GET", "/v1/unmerged-operations", Routes.Access.TILL, this::listUnmergedOperations);
+        routes.add("GET", "/v1/logs/{name}", Routes.Access.TILL, List.of("after", "stamp_positions"), this::readPage);
+        routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
+        routes.add(
+                "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
     }
 
     private CompletableFuture<HttpResponse> listLogs() {

@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP endpoints of a store's history. */

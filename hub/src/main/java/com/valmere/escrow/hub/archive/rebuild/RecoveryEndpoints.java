@@ -30,7 +30,12 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
     private record PageBody(@Nullable String page) {}
 
     void registerRoutes(Routes routes) {
-        routes.add("POST", "/v1/stores/{store}/rebuild", Routes.Access.ADMIN, this::rebuildStore);
+        routes.add(
+                "POST",
+                "/v1/stores/{store}/rebuild",
+                Routes.Access.ADMIN,
+                List.of("resync", "salvaged_logs"),
+                this::rebuildStore);
         routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
         routes.add("POST", "/v1/stores/{store}/salvage", Routes.Access.ADMIN, this::salvagePage);
     }
