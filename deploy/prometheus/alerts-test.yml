@@ -70,6 +70,34 @@ tests:
           - exp_labels: {severity: critical, role: store, group: '2'}
             exp_annotations: {summary: 'The store group 2 answers over 5% of requests with 429 or 5xx.'}
 
+  - name: refusals alert unless the item is sold out, or they are rare
+    interval: 1m
+    input_series:
+      - {series: 'escrow_store_operations_total{group="1", type="sale"}', values: 0+1000x30}
+      - {series: 'escrow_store_refused_sales_total{group="1", cause="exhausted"}', values: 0+500x30}
+      - {series: 'escrow_store_refused_sales_total{group="1", cause="held_elsewhere"}', values: 0+5x30}
+      - {series: 'escrow_store_refused_sales_total{group="1", cause="borrow_timeout"}', values: 0+20x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: EscrowSalesRefused
+        exp_alerts:
+          - exp_labels: {severity: warning, group: '1', cause: borrow_timeout}
+            exp_annotations: {summary: Store 1 refuses over 1% of its sales with the cause borrow_timeout.}
+
+  - name: the refusals of a cut alert for an hour after the heal
+    interval: 1m
+    input_series:
+      - {series: 'escrow_hub_recent_refused_sales{group="1", cause="partitioned"}', values: 0x69 400x70}
+    alert_rule_test:
+      - {eval_time: 65m, alertname: EscrowSalesRefusedInCut}
+      - eval_time: 75m
+        alertname: EscrowSalesRefusedInCut
+        exp_alerts:
+          - exp_labels: {severity: warning, cause: partitioned}
+            exp_annotations:
+              {summary: Stores that reconnected in the last hour had refused over 100 sales while cut off.}
+      - {eval_time: 135m, alertname: EscrowSalesRefusedInCut}
+
   - name: a store's clock is compared with the hubs', and a hub's with the scrape time
     interval: 1m
     input_series:

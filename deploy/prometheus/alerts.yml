@@ -89,6 +89,26 @@ groups:
         annotations:
           summary: 'The p99 wait for a sale at store {{ $labels.group }} exceeds 50 ms.'
 
+      # A sold-out item is no fault of the system.
+      - alert: EscrowSalesRefused
+        expr: >
+          sum by (group, cause) (increase(escrow_store_refused_sales_total{cause!~"exhausted|unspecified"}[15m])) >= 5
+          > on (group) group_left 0.01 * sum by (group) (increase(escrow_store_operations_total{type="sale"}[15m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Store {{ $labels.group }} refuses over 1% of its sales with the cause {{ $labels.cause }}.'
+
+      # A cut store cannot be scraped, so its refusals come through the hubs after the heal.
+      - record: escrow:recent_refused_sales:sum
+        expr: sum by (cause) (max by (group, cause) (escrow_hub_recent_refused_sales))
+
+      - alert: EscrowSalesRefusedInCut
+        expr: delta(escrow:recent_refused_sales:sum{cause="partitioned"}[1h]) > 100
+        labels: {severity: warning}
+        annotations:
+          summary: Stores that reconnected in the last hour had refused over 100 sales while cut off.
+
       - alert: EscrowRequestsFailing
         expr: >
           sum by (role, group) (rate(escrow_http_responses_total{status=~"429|5.."}[5m]))

@@ -699,6 +699,25 @@ paths:
                 properties:
                   stock: {type: array, items: {$ref: '#/components/schemas/StockRecord'}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/refusals:
+    get:
+      tags: [hub]
+      operationId: getRefusals
+      summary: Read the last 24 hours' refused sales, and each store's coverage of a cut
+      description: Each connected store sends its figures every 10 s, so those of a cut appear after the heal.
+      parameters:
+        - {name: store, in: query, schema: {$ref: '#/components/schemas/Store'}}
+        - name: limit
+          in: query
+          description: The number of items.
+          schema: {type: integer, minimum: 1, maximum: 100, default: 20}
+      responses:
+        '200':
+          description: The most refused items, and every store that has sent figures.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RefusalReport'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/recounts:
     get:
       tags: [hub]
@@ -2007,6 +2026,36 @@ components:
         stock: {type: integer, format: int64, description: Negative if the store sold more than its record.}
         held: {$ref: '#/components/schemas/Count'}
         exclusive: {$ref: '#/components/schemas/Count'}
+    RefusalReport:
+      type: object
+      required: [items, stores]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/ItemRefusals'}}
+        stores: {type: array, items: {$ref: '#/components/schemas/StoreRefusals'}}
+    ItemRefusals:
+      type: object
+      required: [sku, name, refused_count, store_count]
+      properties:
+        sku: {type: string}
+        name: {type: string, description: Empty while the item's shard is unavailable.}
+        refused_count:
+          {type: integer, format: int64, description: A lower bound of the refused sales in which it was short.}
+        store_count: {type: integer, description: The stores that have it among their 100 most refused items.}
+    StoreRefusals:
+      type: object
+      required: [store, age_ms, sale_count, refused_counts, sampled_basket_count, cut_coverage]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        age_ms: {type: integer, format: int64, description: The time since the store sent these figures.}
+        sale_count: {type: integer, format: int64, description: Accepted and refused sales.}
+        refused_counts:
+          type: object
+          description: Sales that lacked stock, points or funds, by `cause`. Those before an upgrade are `unspecified`.
+          additionalProperties: {type: integer, format: int64}
+        sampled_basket_count: {type: integer}
+        cut_coverage:
+          type: [number, 'null']
+          description: The share of the sampled baskets whose items were within `slice_if_cut` when they arrived.
     Recount:
       type: object
       required: [store, sku, name, unit, stock, found]

@@ -20,6 +20,10 @@ public enum Channel {
     UPLINK(81, Scope.ANY, false),
     /** Reads the hubs' wall clock. */
     CLOCK(82, Scope.ANY, false),
+    /** A store's sale statistics, to its gateway and on to the other hubs. */
+    STATISTICS(100, Scope.ANY, true),
+    /** Reads of those statistics, between hub nodes. */
+    STATISTICS_QUERY(101, Scope.HUBS, true),
     /** Balance reads, from a store to its gateway. */
     BALANCE(6, Scope.STORE_AND_HUB, false),
     /** Reports, from a gateway to a shard leader. */

@@ -35,6 +35,7 @@ import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.SliceDigests;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.statistics.StatisticsPublisher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class StoreNode implements Node {
     private final LinkResources linkResources;
     private final UplinkMonitor uplinkMonitor;
     private final HistoryUploader uploader;
+    private final StatisticsPublisher statistics;
     private final StoreMetrics metrics;
     private final AttemptParser parser;
     private final StoreApi api;
@@ -82,7 +84,8 @@ public final class StoreNode implements Node {
                 linkResources.gateways()::getGateway,
                 end -> leader != null && leader.getLink().getCursorVerifier().verifyHistoryEnd(end),
                 this::handleArchived);
-        this.metrics = new StoreMetrics(context.metrics());
+        this.statistics = new StatisticsPublisher(context, replica, stateMachine, linkResources.gateways()::getGateway);
+        this.metrics = new StoreMetrics(context.metrics(), statistics.getBasketSample());
         this.preservedLogs = new PreservedLogs(context, settings.log());
         this.parser = new AttemptParser(hasher);
         this.api = new StoreApi(context, replica, stateMachine, linkResources.leases(), parser);
@@ -108,6 +111,7 @@ public final class StoreNode implements Node {
         node.uplinkMonitor.start();
         ClockMonitor.start(context, node.replica, gateways);
         node.linkResources.directory().start(node.replica, gateways::getGateway);
+        node.statistics.start();
         node.registerGauges();
         context.loop().scheduleRepeatedly(PREPARATION_INTERVAL_MS, node::prepareReconnection);
         node.replica.addLeadershipListener(node::handleLeadershipChange);
@@ -197,6 +201,7 @@ public final class StoreNode implements Node {
             preservedLogs.deleteSalvagedLogs(getState().getSeed());
             linkResources.summarizer().discardSummaries();
             uploader.getBlocks().discardAllBlocks();
+            statistics.resetCounts();
         }
     }
 

@@ -18,17 +18,19 @@ import tools.jackson.databind.JsonNode;
 @ExtendWith(ChainExtension.class)
 class MonitoringTest {
     private static final Path ALERTS_FILE = Path.of("..", "deploy", "prometheus", "alerts.yml");
+    private static final Path DASHBOARD_FILE = Path.of("..", "deploy", "grafana", "escrow.json");
     private static final Path MANUAL_FILE = Path.of("..", "docs", "monitoring.md");
     private static final String METRIC_NAME = "\\b(escrow|process)_[a-z_]+";
 
     @Test
-    void nodesExportEveryMetricThatTheAlertsAndTheManualName(TestChain chain) throws IOException {
+    void nodesExportEveryMetricThatTheAlertsTheDashboardAndTheManualName(TestChain chain) throws IOException {
         chain.createTill(1).sellItem(chain.createItem(1_000), 1).requireSuccess();
 
         String scrapes = scrapeNode(chain, NodeId.ofStore(1, 1)) + scrapeNode(chain, NodeId.ofHub(1, 1));
 
         assertThat(findAll(METRIC_NAME, scrapes))
                 .containsAll(findAll(METRIC_NAME, Files.readString(ALERTS_FILE)))
+                .containsAll(findAll(METRIC_NAME, Files.readString(DASHBOARD_FILE)))
                 .containsAll(findAll(METRIC_NAME, Files.readString(MANUAL_FILE)));
     }
 

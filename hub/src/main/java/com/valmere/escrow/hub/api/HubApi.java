@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.api;
 
 import com.valmere.escrow.hub.routing.LedgerRouter;
+import com.valmere.escrow.hub.statistics.StatisticsService;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -25,6 +26,7 @@ public final class HubApi {
         new ImportEndpoints(context.loop(), shards).registerRoutes(routes);
         new CompensationEndpoint(new Pages(shards)).registerRoutes(routes);
         new RecountEndpoint(new Pages(shards)).registerRoutes(routes);
+        new RefusalEndpoint(context.loop(), shards, StatisticsService.start(context)).registerRoutes(routes);
         new ActionEndpoints(shards).registerRoutes(routes);
         new ChainEndpoints(shards).registerRoutes(routes);
         ConsoleEndpoints.registerRoutes(routes);

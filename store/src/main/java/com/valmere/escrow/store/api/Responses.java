@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.ShortageCauses;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -115,7 +116,7 @@ record Responses(int store, Catalog catalog) {
     private HttpResponse describeRefusal(Outcome outcome) {
         Refusal refusal = outcome.getRefusal();
         EncodedRequest request = outcome.getRequest();
-        String code = getApiName(refusal.getCode(), "CODE_");
+        String code = getApiName(refusal.getCode());
         Problem problem = new Problem(409, code, getDetail(refusal))
                 .addMember("store", store)
                 .addMember("till", request.getTill())
@@ -164,12 +165,12 @@ record Responses(int store, Catalog catalog) {
 
     private static void addCause(Shortage shortage, BiConsumer<String, Object> members) {
         if (shortage.getCause() != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
-            members.accept("cause", getApiName(shortage.getCause(), "SHORTAGE_CAUSE_"));
+            members.accept("cause", ShortageCauses.getApiName(shortage.getCause()));
         }
     }
 
-    private static String getApiName(Enum<?> constant, String prefix) {
-        return constant.name().substring(prefix.length()).toLowerCase(Locale.ROOT);
+    private static String getApiName(Refusal.Code code) {
+        return code.name().substring("CODE_".length()).toLowerCase(Locale.ROOT);
     }
 
     private static String getDetail(Refusal refusal) {

@@ -111,6 +111,7 @@ final class TillWrites {
             return CompletableFuture.completedFuture(Responses.describeRejection(Result.Rejected.SUPERSEDED));
         }
         Attempt attempt = state.isUpgraded() ? parsed : convertToVersion1(parsed);
+        metrics.getBasketSample().sampleAttempt(attempt, state.getSlices());
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
     }
 

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -32,6 +33,16 @@ public final class Slices {
 
     public long getStandby(long key) {
         return Keys.isItem(key) ? standbyParts.getValue(key) : 0;
+    }
+
+    /** Returns whether the whole slices have the items of {@code request}, as a partitioned store needs them. */
+    public boolean coversItems(EncodedRequest request) {
+        for (Long2LongMap.Entry debit : Long2LongMaps.fastIterable(Coverage.sumDebits(request))) {
+            if (Keys.isItem(debit.getLongKey()) && getSlice(debit.getLongKey()) < debit.getLongValue()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void addExclusive(long key, long quantity) {

@@ -8,9 +8,11 @@ import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.wire.ModeChange;
+import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     private final LogFiles files;
     private volatile @Nullable StoreState state;
     private Runnable restartListener = () -> {};
+    private Consumer<Outcome> outcomeListener = _ -> {};
 
     public StoreStateMachine(int store, int shardCount, LogFiles files) {
         if (shardCount > StoreState.MAX_SHARD_COUNT) {
@@ -38,6 +41,11 @@ public final class StoreStateMachine implements StateMachine<Result> {
     /** Sets the listener that runs when a seed, a snapshot or a reset has replaced the state. */
     public void setRestartListener(Runnable listener) {
         restartListener = listener;
+    }
+
+    /** Sets the listener that gets each outcome that an attempt records. */
+    public void setOutcomeListener(Consumer<Outcome> listener) {
+        outcomeListener = listener;
     }
 
     /** Returns the current state. A seed replaces the object, and so does a snapshot, but never on a leader. */
@@ -72,7 +80,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
             case ATTEMPT ->
                 current.isSuperseded()
                         ? Result.Rejected.SUPERSEDED
-                        : new Evaluation(current, store, command.getAttempt()).applyAttempt();
+                        : announceOutcome(new Evaluation(current, store, command.getAttempt()).applyAttempt());
             case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
             case MODE_CHANGE -> {
                 if (current.isSealed()) {
@@ -135,6 +143,13 @@ public final class StoreStateMachine implements StateMachine<Result> {
     @Override
     public void onSnapshotDurable() throws IOException {
         getState().getLog().deleteOmittedFiles();
+    }
+
+    private Result announceOutcome(Result result) {
+        if (result instanceof Result.Recorded recorded && !recorded.isReplayed()) {
+            outcomeListener.accept(recorded.record().getOutcome());
+        }
+        return result;
     }
 
     private void discardState() throws IOException {
