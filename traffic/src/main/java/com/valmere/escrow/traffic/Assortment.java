@@ -56,12 +56,15 @@ final class Assortment {
     void forEachExpectedLineCount(double lineCount, long durationMs, BasketModel.DemandConsumer consumer) {
         for (int octave = 0; octave <= getOctave(size); octave++) {
             int rankCount = getRankCount(octave);
-            long rotationCount = Math.max(1, Math.ceilDiv(durationMs * rankCount, ROTATION_MS));
+            double rotation = Math.max(1, (double) durationMs * rankCount / ROTATION_MS);
             for (int index = 0; index < rankCount; index++) {
                 // Each step of the rotation moves the item to the preceding rank.
                 long endOffset = index + 1L - (1L << octave);
-                double weight = sumWeights(octave, endOffset) - sumWeights(octave, endOffset - rotationCount);
-                consumer.accept(getItem(octave, index), lineCount * weight / rootRange / (double) rotationCount);
+                long startOffset = endOffset - (long) rotation;
+                double weight = sumWeights(octave, endOffset)
+                        - (1 - rotation % 1) * sumWeights(octave, startOffset)
+                        - rotation % 1 * sumWeights(octave, startOffset - 1);
+                consumer.accept(getItem(octave, index), lineCount * weight / rootRange / rotation);
             }
         }
     }

@@ -16,22 +16,27 @@ import java.util.SplittableRandom;
 public final class BasketGenerator {
     private static final int STORE_COUNT = 30;
     private static final int ACCOUNTS_PER_STORE = 57;
-    private static final int ITEM_COUNT = 75_000;
+    private static final int ITEM_COUNT = 60_000;
 
-    /** Households buy the same items again, so this share of lines repeats the item of an earlier line of the store. */
-    private static final double REPEATED_LINE_SHARE = 0.3;
+    /** Households buy the same items again, so this share of lines repeats the item of one of the store's first lines. */
+    private static final double REPEATED_LINE_SHARE = 0.28;
+
+    private static final int REPEATABLE_LINE_COUNT = 3_000;
 
     private static final Curve BASKET_COUNT_BY_QUANTILE =
             new Curve(new double[] {0, 0.5, 0.7, 0.9, 1}, new double[] {1_435, 1_610, 1_710, 2_140, 2_217});
     private static final Curve LINE_COUNT_BY_QUANTILE = new Curve(
-            new double[] {0, 0.152, 0.281, 0.379, 0.518, 0.755, 0.903, 0.97, 0.99, 0.999, 1},
-            new double[] {1, 2, 3, 4, 6, 13, 26, 43, 59, 92, 131});
+            new double[] {
+                0, 0.1521, 0.2814, 0.379, 0.5178, 0.6488, 0.7564, 0.8345, 0.9057, 0.9449, 0.9691, 0.9904, 0.9974,
+                0.9993, 1
+            },
+            new double[] {1, 2, 3, 4, 6, 9, 13, 18, 26, 34, 43, 59, 75, 92, 131});
     private static final Curve QUANTITY_BY_QUANTILE = new Curve(
             new double[] {0, 0.805, 0.9488, 0.9741, 0.9889, 0.9963, 0.9991, 0.9999, 1},
             new double[] {1, 2, 3, 4, 5, 7, 11, 20, 53});
     private static final Curve WEIGHT_BY_RANK = new Curve(
             new double[] {1, 2, 4, 10, 31, 100, 300, 1_000, 3_000, 10_000, 20_000, 30_000, ITEM_COUNT},
-            new double[] {6_500, 3_100, 1_700, 1_127, 700, 290, 140, 65, 30, 9, 3, 1.6, 0.3});
+            new double[] {6_500, 3_100, 1_700, 1_127, 700, 290, 140, 65, 30, 9, 3, 1.5, 0.35});
 
     /** Interpolates geometrically between points whose {@code inputs} ascend. */
     private record Curve(double[] inputs, double[] outputs) {
@@ -91,7 +96,9 @@ public final class BasketGenerator {
 
     private long drawItem(List<Line> earlierLines) {
         if (!earlierLines.isEmpty() && random.nextDouble() < REPEATED_LINE_SHARE) {
-            return earlierLines.get(random.nextInt(earlierLines.size())).itemKey();
+            return earlierLines
+                    .get(random.nextInt(Math.min(REPEATABLE_LINE_COUNT, earlierLines.size())))
+                    .itemKey();
         }
         int searchResult = Arrays.binarySearch(cumulativeWeights, random.nextDouble(cumulativeWeights[ITEM_COUNT - 1]));
         int rank = Math.abs(searchResult + 1);

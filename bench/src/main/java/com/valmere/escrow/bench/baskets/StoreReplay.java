@@ -142,7 +142,9 @@ final class StoreReplay {
     /** Returns the lines of {@code sale} without their short units. */
     private List<Line> recordRefusal(Operation.Sale sale, Outcome refusal, Set<Event> events) {
         List<ShortLine> shortLines = refusal.parseShortLines(sale, context.products());
-        if (shortLines.isEmpty()) {
+        boolean hasWrongCause =
+                isCut && !refusal.body().path("cause").asString("").equals("partitioned");
+        if (shortLines.isEmpty() || hasWrongCause) {
             throw new IllegalStateException("a valid sale was refused with " + refusal.body());
         }
         events.add(Event.REFUSED);

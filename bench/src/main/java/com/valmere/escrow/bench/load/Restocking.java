@@ -74,12 +74,13 @@ public final class Restocking {
         }
     }
 
-    /** Delivers the lines that have a positive quantity. */
+    /** Delivers each store's lines. A line of 0 units is booked as a count, so that the store carries the item. */
     public void deliverStock(List<Integer> stores, IntFunction<List<Line>> linesOfStore) {
-        submitToStores(
-                stores,
-                store -> CompletableFuture.completedFuture(
-                        createDeliveries(linesOfStore.apply(store).stream()).toList()));
+        submitToStores(stores, store -> {
+            List<Line> lines = linesOfStore.apply(store);
+            return CompletableFuture.completedFuture(
+                    createOperations(lines.stream(), lines.stream().filter(line -> line.quantity() == 0)));
+        });
     }
 
     private CompletableFuture<Int2LongMap> readRecords(int store) {
@@ -98,13 +99,15 @@ public final class Restocking {
                 .map(line ->
                         new Line(line.itemKey(), line.quantity() - records.get((int) line.itemKey()), Line.NO_PRICE));
         Stream<Line> lowerCounts = stock.stream().filter(line -> line.quantity() < records.get((int) line.itemKey()));
-        return Stream.concat(
-                        createDeliveries(shortfalls), splitLines(lowerCounts).map(Operation.Count::new))
-                .toList();
+        return createOperations(shortfalls, lowerCounts);
     }
 
-    private static Stream<Operation> createDeliveries(Stream<Line> lines) {
-        return splitLines(lines.filter(line -> line.quantity() > 0)).map(Operation.Delivery::new);
+    private static List<Operation> createOperations(Stream<Line> deliveredLines, Stream<Line> countedLines) {
+        return Stream.<Operation>concat(
+                        splitLines(deliveredLines.filter(line -> line.quantity() > 0))
+                                .map(Operation.Delivery::new),
+                        splitLines(countedLines).map(Operation.Count::new))
+                .toList();
     }
 
     private static Stream<List<Line>> splitLines(Stream<Line> lines) {

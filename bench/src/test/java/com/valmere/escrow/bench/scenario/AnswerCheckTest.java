@@ -105,7 +105,7 @@ class AnswerCheckTest {
                 node.replica() == 3 ? bug.interceptReply(node, call, reply) : completedFuture(reply);
     }
 
-    private static Interceptor changeBody(String targetPrefix, Consumer<JsonNode> change) {
+    static Interceptor changeBody(String targetPrefix, Consumer<JsonNode> change) {
         return (_, call, reply) -> completedFuture(
                 call.target().startsWith(targetPrefix) && reply.isSuccess() ? changeReply(reply, change) : reply);
     }

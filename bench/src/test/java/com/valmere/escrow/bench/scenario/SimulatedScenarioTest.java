@@ -42,7 +42,7 @@ class SimulatedScenarioTest {
 
     @Test
     void flashSaleSellsOutWithinTheBound() {
-        List<Round> rounds = List.of(Round.CONNECTED, Round.DESERTED, Round.BUSY_EVEN);
+        List<Round> rounds = List.of(Round.CONNECTED, Round.DESERTED, Round.BUSY_EVEN, Round.DESERTED_DELIVERED);
 
         Figures figures = new FlashSaleScenario(1, 600, Duration.ofSeconds(60), Duration.ofSeconds(5), rounds, null)
                 .run(chain, true, _ -> {});
@@ -51,6 +51,7 @@ class SimulatedScenarioTest {
         assertThat(figures.getValue("connected_sold")).isEqualTo(600);
         assertThat(figures.getValue("deserted_sold")).isEqualTo(600);
         assertThat(figures.getValue("busy_even_sold")).isBetween(600.0, 700.0);
+        assertThat(figures.getValue("deserted_delivered_sold")).isEqualTo(600);
     }
 
     @Test
@@ -79,9 +80,14 @@ class SimulatedScenarioTest {
     @Test
     void distributedPeakChecksTotalsAgainstEveryResultFile(@TempDir Path directory) throws IOException {
         ResultFiles files = new ResultFiles(directory);
-        DistributedRun run =
-                new DistributedRun(chain, SETTINGS, SETTINGS.createTraffic(OperationMix.ALL), files, _ -> {});
+        DistributedRun run = new DistributedRun(
+                chain,
+                SETTINGS,
+                SETTINGS.createStockedTraffic(OperationMix.ALL, Duration.ofSeconds(10)),
+                files,
+                _ -> {});
         run.importTraffic();
+        run.stockShelves();
         run.saveInitialState();
         Window window = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(10));
         run.runLoad(new StoreGroups(List.of(1), List.of(2, 3)), window, true, 0);
