@@ -13,4 +13,6 @@ options were judged by argument.
 The later delivery's sequence is a hash of the first one's identity and the line's index. Its position would have been simpler,
 but two copies of one store would then record the line under two identities, and both would be merged.
 
-A store that loses all three disks loses its pending lines. The archived delivery still shows them.
+At first the lines were only in the store's state. The simulation showed that a rebuilt store then lost an acknowledged, archived
+delivery. A discard is therefore an operation too, and the seed of a rebuilt or salvaged store carries the lines that its history
+leaves unresolved.

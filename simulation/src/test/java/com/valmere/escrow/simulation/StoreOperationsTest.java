@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Refunds and pending delivery lines reach the ledger, the history and the audit of a simulated chain. */
-class StoreOperationsTest extends ChainFixture {
+class StoreOperationsTest extends SalvageFixture {
     @Test
     void refundsAtOtherStoresAreListedOnceTheyExceedThePayment() {
         String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 2_000))
@@ -48,7 +49,7 @@ class StoreOperationsTest extends ChainFixture {
 
     @Test
     void aDeliveryOfAnItemThatWasCreatedDuringTheCutIsBookedAfterTheHeal() {
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
+        SimulatedNetwork.Cut cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
         callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
         JsonNode receipt =
@@ -67,6 +68,37 @@ class StoreOperationsTest extends ChainFixture {
                             assertThat(booking.required("lines")).isEqualTo(receipt.required("pending_lines"));
                             assertThat(booking.at("/original/sequence")).isEqualTo(receipt.required("sequence"));
                         });
+        assertCleanAudit();
+    }
+
+    @Test
+    void aRebuiltStoreBooksOnlyTheLinesThatWereStillPending() throws IOException {
+        List<String> skus = List.of("booked", "discarded", "pending");
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postOperation(
+                1,
+                "/v1/deliveries",
+                Map.of(
+                        "lines",
+                        skus.stream()
+                                .map(sku -> Map.of("sku", sku, "quantity", 24))
+                                .toList()));
+        callHub("PUT", "/v1/items/booked", Map.of("name", "booked"));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        client.await(Request.ofWrite(STORE_NODES, "DELETE", "/v1/pending-deliveries/discarded", null));
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        rebuildStore(List.of());
+        skus.forEach(sku -> callHub("PUT", "/v1/items/" + sku, Map.of("name", sku)));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(skus)
+                .map(sku -> callHub("GET", "/v1/items/" + sku, null)
+                        .required("on_hand")
+                        .asLong())
+                .containsExactly(24L, 0L, 24L);
         assertCleanAudit();
     }
 

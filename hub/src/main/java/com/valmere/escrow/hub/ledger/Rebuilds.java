@@ -48,7 +48,7 @@ final class Rebuilds {
     RebuildsImage createSummary() {
         RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums();
         summary.getRebuildsBuilderList()
-                .forEach(rebuild -> rebuild.getSeedBuilder().clearTills());
+                .forEach(rebuild -> rebuild.getSeedBuilder().clearTills().clearPendingDeliveryLines());
         return summary.build();
     }
 
@@ -181,7 +181,7 @@ final class Rebuilds {
                     .filter(rebuild -> rebuild.getStore() == store)
                     .forEach(branches::addRebuilds);
             branches.getRebuildsBuilderList()
-                    .forEach(rebuild -> rebuild.getSeedBuilder().clearTills());
+                    .forEach(rebuild -> rebuild.getSeedBuilder().clearTills().clearPendingDeliveryLines());
             return findSeed(session) == null
                     ? branches
                     : branches.setUnusedRebuild(branches.getRebuildsList().getLast());

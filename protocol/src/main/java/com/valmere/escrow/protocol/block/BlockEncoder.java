@@ -47,7 +47,7 @@ public final class BlockEncoder {
     private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
     private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
     private long lastPosition;
-    private int pendingLineCount;
+
     private int version = FormatVersion.V1;
 
     public BlockEncoder(int store, long afterPosition) {
@@ -80,7 +80,7 @@ public final class BlockEncoder {
     public boolean isFull() {
         return header.getIsPruned()
                 || header.getOperationCount() == MAX_OPERATION_COUNT
-                || items.getUseCount() + pendingLineCount > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
+                || items.getUseCount() + header.getPendingLineCount() > MAX_LINE_COUNT - Limits.MAX_LINE_COUNT
                 || getWriter(Column.TEXT).getLength() >= MAX_TEXT_SIZE_BYTES
                 || indexByTill.size() == MAX_TILL_COUNT;
     }
@@ -234,7 +234,7 @@ public final class BlockEncoder {
         if (lines.isEmpty()) {
             return 0;
         }
-        pendingLineCount += lines.size();
+        header.setPendingLineCount(header.getPendingLineCount() + lines.size());
         getWriter(Column.LINE_COUNT).add(lines.size());
         for (PendingLine line : lines) {
             addText(line.sku());

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.json.OperationParser;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
@@ -22,7 +23,6 @@ import com.valmere.escrow.store.state.Slices;
 import com.valmere.escrow.store.state.StockRecords;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.LogRecord;
-import com.valmere.escrow.store.wire.PendingDeliveryLine;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -161,11 +161,7 @@ final class TillReads {
     }
 
     private static PendingLineView describePendingLine(PendingDeliveryLine pending) {
-        return new PendingLineView(
-                pending.getDelivery().getTill(),
-                pending.getDelivery().getSequence(),
-                pending.getLine().getSku(),
-                pending.getLine().getQuantity());
+        return new PendingLineView(pending.getTill(), pending.getSequence(), pending.getSku(), pending.getQuantity());
     }
 
     private CompletableFuture<HttpResponse> readView(Supplier<Object> view) {

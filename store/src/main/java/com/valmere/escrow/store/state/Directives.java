@@ -9,7 +9,6 @@ import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.store.wire.DirectiveBatch;
-import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.PendingIntent;
@@ -170,9 +169,7 @@ final class Directives {
             }
         }
         if (!state.getSession(shard).isRetired()) {
-            for (EncodedRequest delivery : state.getPendingDeliveries().takeKnownLines(state.getCatalog())) {
-                state.appendRecord(LogRecord.newBuilder().setOutcome(state.createOutcome(delivery)));
-            }
+            state.getPendingDeliveries().bookKnownLines(state.getCatalog()).forEach(state::appendOperation);
         }
     }
 

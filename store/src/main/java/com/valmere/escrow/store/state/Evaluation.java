@@ -92,7 +92,7 @@ final class Evaluation {
     }
 
     private Refusal.@Nullable Builder checkPreconditions(Operation operation) {
-        if (state.isRetired()) {
+        if (isStoreRetired()) {
             return Refusals.of(Refusal.Code.CODE_STORE_RETIRED);
         }
         // Without an outcome, the identity's only possible reversal is a void that overtook it.
@@ -160,7 +160,7 @@ final class Evaluation {
                 request.getOriginal().getStore() == store
                         ? recordReversal(reversals -> reversals.prepareReturn(saleReturn, outcome))
                         : recordCredit();
-            case Operation.Delivery _ -> recordDelivery();
+            case Operation.Delivery delivery -> recordDelivery(delivery);
             case Operation.Count count -> recordCount(count);
             case Operation.WriteOff _ -> recordOutcome();
             case Operation.AccountSignup _, Operation.GiftCardIssue _ -> recordIntent();
@@ -194,10 +194,10 @@ final class Evaluation {
         return result;
     }
 
-    private Result recordDelivery() {
+    private Result recordDelivery(Operation.Delivery delivery) {
         Result result = recordCredit();
         if (!outcome.hasRefusal()) {
-            state.getPendingDeliveries().addLines(request);
+            state.getPendingDeliveries().addLines(identity, delivery);
         }
         return result;
     }
@@ -214,7 +214,7 @@ final class Evaluation {
             outcome.clearReturnedTotals();
             return refuseOperation(Refusals.of(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED));
         }
-        outcome.setPartitionedShards(state.getPartitionedShards());
+        outcome.setPartitionedShards(getPartitionedShards());
         Result.Recorded result = recordOutcome();
 
         state.getEffects().forEachEffect(result.record(), (sum, key, _) -> {
@@ -267,6 +267,24 @@ final class Evaluation {
 
     private Result.Recorded recordOutcome() {
         return new Result.Recorded(state.appendRecord(outcomeRecord.setOutcome(outcome)), false);
+    }
+
+    private boolean isStoreRetired() {
+        for (int shard = 1; shard <= state.getShardCount(); shard++) {
+            if (state.getSession(shard).isRetired()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the value of {@code Outcome.partitioned_shards}. */
+    private long getPartitionedShards() {
+        long shards = 0;
+        for (int shard = 1; shard <= state.getShardCount(); shard++) {
+            shards |= state.getSession(shard).isLive() ? 0 : 1L << (shard - 1);
+        }
+        return shards;
     }
 
     private static long getIntentKey(EncodedRequest request) {

@@ -1,18 +1,17 @@
 package com.valmere.escrow.store.state;
 
-import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.json.Fingerprint;
-import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.store.wire.EncodedRequest;
-import com.valmere.escrow.store.wire.PendingDeliveryLine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The lines of deliveries in a cut whose skus the store did not know, oldest first. Each is recorded as a delivery of its
@@ -20,9 +19,6 @@ import java.util.List;
  */
 public final class PendingDeliveries {
     private static final int MAX_LINE_COUNT = 10_000;
-
-    /** Keeps a sequence exact in a JSON reader that uses doubles. */
-    private static final long SEQUENCE_MASK = (1L << 53) - 1;
 
     private final List<PendingDeliveryLine> lines;
 
@@ -38,51 +34,30 @@ public final class PendingDeliveries {
         return lines.size() + delivery.getPendingLinesCount() <= MAX_LINE_COUNT;
     }
 
-    void addLines(EncodedRequest delivery) {
-        for (int index = 0; index < delivery.getPendingLinesCount(); index++) {
-            lines.add(PendingDeliveryLine.newBuilder()
-                    .setDelivery(EncodedRequest.Original.newBuilder()
-                            .setTill(delivery.getTill())
-                            .setSequence(delivery.getSequence()))
-                    .setIndex(index)
-                    .setLine(delivery.getPendingLines(index))
-                    .setIsTransfer(delivery.getIsTransfer())
-                    .build());
-        }
+    void addLines(Identity identity, Operation.Delivery delivery) {
+        lines.addAll(PendingLines.listLines(identity, delivery));
     }
 
-    void discardLines(String sku) {
-        lines.removeIf(pending -> pending.getLine().getSku().equals(sku));
+    /** Removes the lines with {@code sku}, and returns their resolutions. */
+    List<TillRequest> discardLines(String sku) {
+        return takeLines(pending -> pending.getSku().equals(sku))
+                .map(pending -> PendingLines.createResolution(pending, List.of()))
+                .toList();
     }
 
-    /** Removes the lines whose items are in {@code catalog}, and returns a delivery for each. */
-    List<EncodedRequest> takeKnownLines(Catalog catalog) {
-        List<EncodedRequest> deliveries = new ArrayList<>();
-        lines.removeIf(pending -> {
-            long itemKey = catalog.findKey(pending.getLine().getSku());
-            if (itemKey == Catalog.UNKNOWN_ITEM) {
-                return false;
-            }
-            deliveries.add(createDelivery(pending, itemKey));
-            return true;
-        });
-        return deliveries;
+    /** Removes the lines whose items are in {@code catalog}, and returns their resolutions. */
+    List<TillRequest> bookKnownLines(Catalog catalog) {
+        return takeLines(pending -> catalog.findKey(pending.getSku()) != Catalog.UNKNOWN_ITEM)
+                .map(pending -> PendingLines.createResolution(
+                        pending,
+                        List.of(new Line(
+                                catalog.findKey(pending.getSku()), pending.getQuantity(), pending.getUnitPrice()))))
+                .toList();
     }
 
-    /** The identity derives from the original's, so two copies of a store that both record the line record one operation. */
-    private static EncodedRequest createDelivery(PendingDeliveryLine pending, long itemKey) {
-        Identity original = new Identity(
-                pending.getDelivery().getTill(), pending.getDelivery().getSequence());
-        long hash = new Fingerprint()
-                .addText(original.till())
-                .addLong(original.sequence())
-                .addLong(pending.getIndex())
-                .getValue();
-        Line line = new Line(
-                itemKey, pending.getLine().getQuantity(), pending.getLine().getUnitPrice());
-        DeliveryReason reason = pending.getIsTransfer() ? DeliveryReason.TRANSFER : DeliveryReason.DELIVERY;
-        Operation delivery = new Operation.Delivery(List.of(line), reason, List.of(), original);
-        return RequestCodec.encodeRequest(
-                new TillRequest(new Identity(PendingLine.TILL, hash & SEQUENCE_MASK), delivery, null, null));
+    private Stream<PendingDeliveryLine> takeLines(Predicate<PendingDeliveryLine> filter) {
+        List<PendingDeliveryLine> taken = lines.stream().filter(filter).toList();
+        lines.removeIf(filter);
+        return taken.stream();
     }
 }

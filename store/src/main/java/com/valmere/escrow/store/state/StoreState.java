@@ -6,12 +6,14 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
+import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
@@ -268,10 +270,11 @@ public final class StoreState {
         log.restartLog(newSeed, retentionTimeMs, isUpgraded());
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
-                .addAllPendingDeliveryLines(pendingDeliveries.getLines());
+                .addAllPendingDeliveryLines(newSeed.getPendingDeliveryLinesList());
         StoreState restarted = createEmpty(retained, sessions.size(), log);
         restarted.sessions.forEach(session -> session.restartSession(newSeed));
-        restarted.seed = newSeed.toBuilder().clearTills().build();
+        restarted.seed =
+                newSeed.toBuilder().clearTills().clearPendingDeliveryLines().build();
         restarted.retentionTimeMs = retentionTimeMs;
         restarted.isRestarting = true;
         return restarted;
@@ -304,24 +307,6 @@ public final class StoreState {
         return creditLimit;
     }
 
-    boolean isRetired() {
-        for (Session session : sessions) {
-            if (session.isRetired()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns the value of {@code Outcome.partitioned_shards}. */
-    long getPartitionedShards() {
-        long shards = 0;
-        for (int i = 0; i < sessions.size(); i++) {
-            shards |= sessions.get(i).isLive() ? 0 : 1L << i;
-        }
-        return shards;
-    }
-
     /** Logs an event, and applies its effects to the slices and the stock records. */
     LogRecord appendRecord(LogRecord.Builder builder) {
         if (!builder.hasOutcome()) {
@@ -330,6 +315,11 @@ public final class StoreState {
         LogRecord record = log.appendRecord(builder, retentionTimeMs);
         effects.forEachEffect(record, effectSink);
         return record;
+    }
+
+    /** Logs an operation of the store's own as accepted. */
+    void appendOperation(TillRequest request) {
+        appendRecord(LogRecord.newBuilder().setOutcome(createOutcome(RequestCodec.encodeRequest(request))));
     }
 
     /** Returns the start of an outcome of {@code request} in the command that is being applied. */

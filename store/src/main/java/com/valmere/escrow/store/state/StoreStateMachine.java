@@ -102,7 +102,11 @@ public final class StoreStateMachine implements StateMachine<Result> {
             }
             case UPGRADE -> Result.Applied.NO_DECISIONS;
             case DISCARD_PENDING_SKU -> {
-                current.getPendingDeliveries().discardLines(command.getDiscardPendingSku());
+                if (!current.isSuperseded() && !current.isRestarting()) {
+                    current.getPendingDeliveries()
+                            .discardLines(command.getDiscardPendingSku())
+                            .forEach(current::appendOperation);
+                }
                 yield Result.Applied.NO_DECISIONS;
             }
             case SEED -> {

@@ -47,8 +47,9 @@ final class RebuildCommands {
         for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
-        StoreSeed.Builder fullSeed =
-                seed.toBuilder().addAllTills(Block.listHighestSequences(storage.readHeaders(extents)));
+        StoreSeed.Builder fullSeed = seed.toBuilder()
+                .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
+                .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
         return IntStream.range(0, shards.size())
                 .mapToObj(index -> RebuildStore.newBuilder()
                         .setSeed(fullSeed)

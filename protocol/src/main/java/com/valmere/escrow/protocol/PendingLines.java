@@ -1,0 +1,53 @@
+package com.valmere.escrow.protocol;
+
+import com.valmere.escrow.protocol.json.Fingerprint;
+import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Relates a {@link PendingLine} to its resolution: the delivery that books it or, without lines, discards it. A store's
+ * history alone therefore shows which lines are still pending.
+ */
+public final class PendingLines {
+    /** Keeps a sequence exact in a JSON reader that uses doubles. */
+    private static final long SEQUENCE_MASK = (1L << 53) - 1;
+
+    private PendingLines() {}
+
+    public static List<PendingDeliveryLine> listLines(Identity identity, Operation.Delivery delivery) {
+        List<PendingDeliveryLine> lines = new ArrayList<>();
+        for (PendingLine line : delivery.pendingLines()) {
+            lines.add(PendingDeliveryLine.newBuilder()
+                    .setTill(identity.till())
+                    .setSequence(identity.sequence())
+                    .setIsTransfer(delivery.reason() == DeliveryReason.TRANSFER)
+                    .setIndex(lines.size())
+                    .setSku(line.sku())
+                    .setQuantity(line.quantity())
+                    .setUnitPrice(line.unitPrice())
+                    .build());
+        }
+        return lines;
+    }
+
+    /** Depends on the delivery alone, so two copies of a store that both book the line record one operation. */
+    public static Identity computeResolutionIdentity(PendingDeliveryLine pending) {
+        long hash = new Fingerprint()
+                .addText(pending.getTill())
+                .addLong(pending.getSequence())
+                .addLong(pending.getIndex())
+                .getValue();
+        return new Identity(PendingLine.TILL, hash & SEQUENCE_MASK);
+    }
+
+    public static TillRequest createResolution(PendingDeliveryLine pending, List<Line> bookedLines) {
+        DeliveryReason reason = pending.getIsTransfer() ? DeliveryReason.TRANSFER : DeliveryReason.DELIVERY;
+        Identity original = new Identity(pending.getTill(), pending.getSequence());
+        return new TillRequest(
+                computeResolutionIdentity(pending),
+                new Operation.Delivery(bookedLines, reason, List.of(), original),
+                null,
+                null);
+    }
+}
