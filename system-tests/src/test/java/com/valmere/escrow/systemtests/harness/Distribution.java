@@ -29,7 +29,7 @@ public final class Distribution {
     }
 
     /** Makes the nodes that this JVM starts run from the archive's jars, as the launcher does. */
-    static void selectInstallation() {
+    public static void selectInstallation() {
         System.setProperty(
                 Installation.DIRECTORY_PROPERTY, getHome().resolve("lib").toString());
     }
