@@ -49,6 +49,10 @@ class BenchCommandTest {
                 .containsEntry("backlog", "5000")
                 .containsEntry("compensations", "4")
                 .containsKeys("balances_ms", "history_ms", "recovering_p99_ms");
+
+        assertThat(runBench(chain, "baskets --seed 5 --days 1 --day-s 0.5 --allocation-s 0 --baskets", baskets))
+                .containsEntry("day1_cut_baskets", "1")
+                .containsEntry("day1_cut_refusal_pct", "0.0000");
     }
 
     @Test

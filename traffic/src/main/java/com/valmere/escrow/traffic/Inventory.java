@@ -24,6 +24,9 @@ public final class Inventory {
     private final Map<Integer, Shelf> shelves = new ConcurrentHashMap<>();
     private final Int2LongOpenHashMap pointsChanges = new Int2LongOpenHashMap();
 
+    /** One store's shelf, and the changes of points by account index, for another process to continue from. */
+    public record StoreState(int store, List<Line> shelf, Map<Integer, Long> pointsChanges) {}
+
     Inventory(BasketModel baskets, Members members, IntFunction<SalesPlan> planOfStore) {
         this.baskets = baskets;
         this.members = members;
@@ -58,6 +61,17 @@ public final class Inventory {
             stock.add(new Line(product, unitSize * Shelf.drawUnits(quantity / unitSize, random), Line.NO_PRICE));
         });
         return stock;
+    }
+
+    /** Returns the state of an inventory from which only {@code store} has sold. */
+    public synchronized StoreState exportState(int store) {
+        return new StoreState(store, getShelf(store).toLines(), pointsChanges.clone());
+    }
+
+    /** Applies {@code state}. Call it before a source of that store is created. */
+    public void importState(StoreState state) {
+        shelves.put(state.store, new Shelf(state.shelf));
+        state.pointsChanges.forEach(this::addPoints);
     }
 
     /** Returns the catalog, with the sum of the opening shelves as the stock of each product that is not scarce. */

@@ -64,6 +64,12 @@ public final class Shelf {
         }
     }
 
+    synchronized List<Line> toLines() {
+        return quantities.int2LongEntrySet().stream()
+                .map(entry -> new Line(entry.getIntKey(), entry.getLongValue(), Line.NO_PRICE))
+                .toList();
+    }
+
     /** Adds back the part of {@code taken} that is not in {@code sold}. */
     public synchronized void restoreUnsold(List<Line> taken, List<Line> sold) {
         addLines(taken);

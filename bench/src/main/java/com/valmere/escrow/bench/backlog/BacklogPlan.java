@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The backlog that each cut-off store gets.
  *
- * @param traffic sales and returns only
+ * @param traffic sales and returns only; writing changes its inventory, so each replica needs its own
  * @param operationCount the accepted operations
  * @param plantedSkus items outside the traffic, of each of which the first sale takes {@code plantedQuantity}
  */
@@ -26,7 +26,7 @@ public record BacklogPlan(Traffic traffic, long operationCount, List<String> pla
     /** The store's time over which the operations are spread. */
     public static final Duration CUT_DURATION = Duration.ofHours(6);
 
-    /** Writes the backlog into the data directory of the stopped node of {@code configFile}. Thread-safe. */
+    /** Writes the backlog into the data directory of the stopped node of {@code configFile}.  */
     public Backlog writeTo(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path dataDirectory = Path.of(config.dataDirectory());

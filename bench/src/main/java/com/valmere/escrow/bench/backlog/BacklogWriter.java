@@ -59,7 +59,7 @@ final class BacklogWriter {
         products = new ArrayList<>(plan.traffic().getProducts());
         plan.plantedSkus().forEach(sku -> products.add(new Product(sku, false, 0, false)));
         keyByProduct = products.stream().mapToLong(this::findKey).toArray();
-        source = plan.traffic().withOpeningInventory().createSource(store, 0);
+        source = plan.traffic().createSource(store, 0);
         random = plan.traffic().createRandom(store, -1);
         tills = IntStream.range(0, TILL_COUNT)
                 .mapToObj(till -> Long.toString(plan.traffic().seed(), Character.MAX_RADIX) + "-" + till)

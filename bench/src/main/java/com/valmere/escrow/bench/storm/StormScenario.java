@@ -42,6 +42,7 @@ public record StormScenario(long operationCount, Duration warmup, Duration durat
         run.progress()
                 .accept(steps.writeBacklogs(nodes, operationCount, chain.getTimeNs())
                         .toString());
+        steps.restoreInventory();
         steps.plantOverruns();
         faults.cutHub(chain);
 

@@ -12,6 +12,7 @@ import com.valmere.escrow.bench.check.HistoryDigest;
 import com.valmere.escrow.bench.check.HubCheck;
 import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.distributed.DistributedRun;
+import com.valmere.escrow.bench.distributed.ResultFiles;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
@@ -20,10 +21,12 @@ import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.process.NodeProcesses;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.traffic.Inventory;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.SalesPlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -134,10 +137,10 @@ public final class StormSteps {
         processes.killNodes(nodes);
         run.progress().accept("Writing " + operationCount + " operations to each of " + nodes.size() + " nodes.");
         long startNs = chain.getTimeNs();
-        BacklogPlan plan = overruns.createPlan(run.traffic().forLoad(1), operationCount);
+
         try {
             List<Backlog> backlogs = ParallelTasks.mapAll(
-                    nodes, Runtime.getRuntime().availableProcessors(), node -> writeBacklog(plan, node));
+                    nodes, Runtime.getRuntime().availableProcessors(), node -> writeBacklog(node, operationCount));
             figures.putDecimal("write_s", (chain.getTimeNs() - startNs) / 1e9);
             figures.putCount(
                     "state_hash",
@@ -146,6 +149,18 @@ public final class StormSteps {
             processes.startNodes(nodes);
         }
         return figures;
+    }
+
+    /** Applies the backlogs that were written on this host to the run's inventory. Call it before {@link #runLoad}. */
+    public void restoreInventory() throws IOException {
+        Inventory inventory = run.traffic().inventory();
+        if (inventory != null && Files.isDirectory(getInventoryFiles().directory())) {
+            for (int store : cutStores) {
+                getInventoryFiles().readFiles(store + "-", Inventory.StoreState.class).stream()
+                        .findFirst()
+                        .ifPresent(inventory::importState);
+            }
+        }
     }
 
     /** Sells at {@code stores}, and then reads a sample of each backlog back, which must have been written here. */
@@ -223,10 +238,23 @@ public final class StormSteps {
         return errors;
     }
 
-    private Backlog writeBacklog(BacklogPlan plan, NodePlacement node) {
+    /** The inventories are too large to collect with the results, and only this host needs them. */
+    private ResultFiles getInventoryFiles() {
+        return new ResultFiles(chain.getDirectory().root().resolve("bench-inventories"));
+    }
+
+    private Backlog writeBacklog(NodePlacement node, long operationCount) {
+        BacklogPlan plan = overruns.createPlan(run.traffic().forLoad(1).withOpeningInventory(), operationCount);
         try {
             Backlog backlog = plan.writeTo(chain.getDirectory().getConfigFile(node.id()));
             run.files().writeFile(BACKLOG_FILE_PREFIX + node.id(), backlog);
+            Inventory inventory = plan.traffic().inventory();
+            if (inventory != null) {
+                getInventoryFiles()
+                        .writeFile(
+                                node.id().group() + "-" + node.id().replica(),
+                                inventory.exportState(node.id().group()));
+            }
             return backlog;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

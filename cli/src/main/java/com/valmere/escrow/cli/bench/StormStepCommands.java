@@ -130,6 +130,7 @@ final class StormStepCommands {
             StormSteps steps = createSteps(chain, run);
             List<NodePlacement> nodes =
                     kill.delay.isZero() ? List.of() : new Hosts(chain.getDeployment()).listNodes(load.host);
+            steps.restoreInventory();
             Window window = createWindow(run, heal.timeNs - load.time.warmup.toNanos(), load.time);
             CompletableFuture<?> fault = StormScenario.startStep(
                     Thread::startVirtualThread, () -> steps.killLeaders(nodes, heal.timeNs + kill.delay.toNanos()));
