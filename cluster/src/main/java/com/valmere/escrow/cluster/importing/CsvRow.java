@@ -95,16 +95,11 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         return value.longValueExact();
     }
 
-    double getNonNegativeDecimal(String column, long maximum) {
-        String text = getText(column);
-        // Locales that group thousands with a period do not separate fields with a comma.
-        if (header.separator() == ',' && AMBIGUOUS_NUMBER.matcher(text).matches() && text.contains(".")) {
-            return Double.parseDouble(text);
-        }
-        return parseNumber(column, 0, maximum).doubleValue();
+    boolean isAmbiguousNumber(String column) {
+        return AMBIGUOUS_NUMBER.matcher(getText(column)).matches();
     }
 
-    private BigDecimal parseNumber(String column, long minimum, long maximum) {
+    BigDecimal parseNumber(String column, long minimum, long maximum) {
         String text = getText(column);
         boolean isNegative = text.startsWith("-") || text.startsWith("−");
         BigDecimal magnitude = parseMagnitude(column, isNegative || text.startsWith("+") ? text.substring(1) : text);
@@ -120,16 +115,20 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         return new InvalidRowException(getLineNumber(), column, getField(column), reason);
     }
 
+    InvalidRowException createAmbiguityError(String column) {
+        return createError(
+                column,
+                "is ambiguous: the mark may separate thousands or decimals. Save numbers without thousands"
+                        + " separators, and with other than three decimals.");
+    }
+
     InvalidRowException createConflictError(String column, long firstLineNumber) {
         return InvalidRowException.ofConflict(getLineNumber(), column, getField(column), firstLineNumber);
     }
 
     private BigDecimal parseMagnitude(String column, String text) {
         if (AMBIGUOUS_NUMBER.matcher(text).matches()) {
-            throw createError(
-                    column,
-                    "is ambiguous: the mark may separate thousands or decimals. Save numbers without thousands"
-                            + " separators, and with other than three decimals.");
+            throw createAmbiguityError(column);
         }
         if (EXPONENT_NUMBER.matcher(text).matches()) {
             BigDecimal value = new BigDecimal(text.replace(',', '.'));

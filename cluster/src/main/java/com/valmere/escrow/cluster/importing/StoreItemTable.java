@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +26,13 @@ final class StoreItemTable implements ImportTable {
     private record Stock(int store, String sku, long stock) {}
 
     private record Demand(int store, String sku, double unitsPerDay) {}
+
+    interface ValueColumn {
+        long readValue(CsvRow row);
+
+        /** Reports the values that only the whole file shows to be invalid. */
+        default void finishRows(Consumer<InvalidRowException> errorHandler) {}
+    }
 
     private interface RowFactory {
         Record createRow(int store, String sku, long value);
@@ -51,8 +57,8 @@ final class StoreItemTable implements ImportTable {
     }
 
     private final ChainKeys chainKeys;
-    private final String valueColumn;
-    private final ToLongFunction<CsvRow> valueReader;
+    private final String valueColumnName;
+    private final ValueColumn values;
     private final RowFactory rowFactory;
     private final SpillFile entries = new SpillFile(BUCKET_COUNT, Entry.SIZE_BYTES);
     private final List<String> skus = new ArrayList<>();
@@ -62,12 +68,11 @@ final class StoreItemTable implements ImportTable {
 
     private int rowCount;
 
-    private StoreItemTable(
-            ChainKeys chainKeys, String valueColumn, ToLongFunction<CsvRow> valueReader, RowFactory rowFactory)
+    private StoreItemTable(ChainKeys chainKeys, String valueColumnName, ValueColumn values, RowFactory rowFactory)
             throws IOException {
         this.chainKeys = chainKeys;
-        this.valueColumn = valueColumn;
-        this.valueReader = valueReader;
+        this.valueColumnName = valueColumnName;
+        this.values = values;
         this.rowFactory = rowFactory;
     }
 
@@ -80,13 +85,13 @@ final class StoreItemTable implements ImportTable {
         return new StoreItemTable(
                 ChainKeys.ANY,
                 "units_per_day",
-                row -> Double.doubleToLongBits(row.getNonNegativeDecimal("units_per_day", Limits.MAX_QUANTITY)),
+                new DecimalColumn("units_per_day"),
                 (store, sku, value) -> new Demand(store, sku, Double.longBitsToDouble(value)));
     }
 
     @Override
     public List<List<String>> listHeaders() {
-        return List.of(List.of("store", "sku", valueColumn));
+        return List.of(List.of("store", "sku", valueColumnName));
     }
 
     @Override
@@ -96,12 +101,13 @@ final class StoreItemTable implements ImportTable {
             throw row.createError("store", "is not a store of this chain. Open it first, or remove its rows.");
         }
         Item item = itemsByCellText.computeIfAbsent(row.getText("sku"), _ -> readItem(row));
-        new Entry(store, item.skuIndex, valueReader.applyAsLong(row), row.hashExtraFields(), row.getLineNumber())
+        new Entry(store, item.skuIndex, values.readValue(row), row.hashExtraFields(), row.getLineNumber())
                 .writeTo(entries.appendRecord(item.bucketIndex));
     }
 
     @Override
     public void finishRows(Consumer<InvalidRowException> errorHandler) {
+        values.finishRows(errorHandler);
         for (int bucketIndex = 0; bucketIndex < BUCKET_COUNT; bucketIndex++) {
             rowCount += readDistinctEntries(bucketIndex, errorHandler).size();
         }

@@ -263,6 +263,15 @@ class CsvImportTest {
                 .hasMessageContaining("is ambiguous");
     }
 
+    @Test
+    void takesTheDecimalMarkFromAnyOtherRow() throws IOException {
+        String content = "store\tsku\tunits_per_day\n1\tA\t3.125\n2\tA\t";
+
+        assertThat(readRows(Subject.DEMAND, content + "0.5\n").getFirst()).endsWith(":3.125}");
+        assertThatThrownBy(() -> readRows(Subject.DEMAND, content + "0,5\n"))
+                .hasMessageContainingAll("line 2", "is ambiguous");
+    }
+
     private static List<String> readRows(Subject subject, String content) throws IOException {
         return readRows(subject, content.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
     }
