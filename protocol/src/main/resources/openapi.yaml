@@ -1035,10 +1035,6 @@ paths:
           in: query
           description: Existing items take the name of their row, unless it is empty.
           schema: {type: boolean, default: false}
-        - name: verbatim
-          in: query
-          description: Also creates a sku that looks altered, such as `101446.0`.
-          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:
@@ -2011,6 +2007,9 @@ components:
         name: {type: string, maxLength: 256}
         unit: {$ref: '#/components/schemas/Unit'}
         stock: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
+        verbatim:
+          type: boolean
+          description: Takes exactly this sku, even if it looks altered or another form of its UPC is an item.
     StockRow:
       type: object
       required: [store, sku, stock]

@@ -82,8 +82,7 @@ public final class CsvImport implements Closeable {
         int batchesPerShard = getRowCount() / BATCH_ROW_COUNT / shardCount;
         int partitionCount =
                 shardCount * Math.clamp(batchesPerShard, 1, Math.ceilDiv(PARALLEL_REQUEST_COUNT, shardCount));
-        // A sku that looks altered has passed validation only if the file marks it as text.
-        String query = subject == Subject.PRODUCTS ? "?verbatim=true&update=" + updatesNames : "";
+        String query = updatesNames ? "?update=true" : "";
         List<Integer> partitions =
                 IntStream.rangeClosed(1, partitionCount).boxed().toList();
         List<ImportCounts> counts = ParallelTasks.mapAll(

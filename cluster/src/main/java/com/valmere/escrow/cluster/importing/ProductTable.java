@@ -1,6 +1,8 @@
 package com.valmere.escrow.cluster.importing;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.valmere.escrow.cluster.SpreadsheetText;
+import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Skus;
 import java.util.ArrayList;
@@ -15,9 +17,22 @@ import java.util.stream.Stream;
 final class ProductTable implements ImportTable {
     private static final Pattern STORE_COLUMN = Pattern.compile("store(id|no|nr|num|number|code)?");
 
-    private record Product(String sku, String name, String unit, long stock) {}
+    private record Product(
+            String sku,
+            String name,
+            String unit,
+            long stock,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean verbatim) {
+        Product withVerbatimSku() {
+            return new Product(sku, name, unit, stock, true);
+        }
 
-    private record Occurrence(Product product, int extraFieldsHash, int lineNumber) {}
+        boolean hasValuesOf(Product other) {
+            return name.equals(other.name) && unit.equals(other.unit) && stock == other.stock;
+        }
+    }
+
+    private record Occurrence(int rowIndex, int extraFieldsHash, int lineNumber) {}
 
     private final List<Product> products = new ArrayList<>();
     private final Map<String, Occurrence> occurrencesByCanonicalSku = new HashMap<>();
@@ -45,22 +60,27 @@ final class ProductTable implements ImportTable {
 
     @Override
     public void addRow(CsvRow row) {
-        String stockColumn = row.hasColumn("stock") ? "stock" : "on_hand";
-        Product product = new Product(
-                row.getSku("sku"), readName(row), readUnit(row), row.getInteger(stockColumn, 0, Limits.MAX_BALANCE));
+        boolean isExport = row.hasColumn("on_hand");
+        Product product = readProduct(row, isExport ? "on_hand" : "stock");
+        String canonicalSku = Skus.canonicalize(product.sku);
         for (String sku : Skus.listLookupSkus(product.sku)) {
             Occurrence first = occurrencesByCanonicalSku.get(sku);
-            if (first != null) {
-                if (first.extraFieldsHash != row.hashExtraFields()
-                        || !first.product.equals(
-                                new Product(first.product.sku, product.name, product.unit, product.stock))) {
-                    throw row.createConflictError("sku", first.lineNumber);
-                }
+            if (first == null) {
+                continue;
+            }
+            if (isExport && !sku.equals(canonicalSku)) {
+                // The exported chain has an item for each of two forms of a UPC.
+                products.set(first.rowIndex, products.get(first.rowIndex).withVerbatimSku());
+                product = product.withVerbatimSku();
+            } else if (first.extraFieldsHash == row.hashExtraFields()
+                    && product.hasValuesOf(products.get(first.rowIndex))) {
                 return;
+            } else {
+                throw row.createConflictError("sku", first.lineNumber);
             }
         }
         occurrencesByCanonicalSku.put(
-                Skus.canonicalize(product.sku), new Occurrence(product, row.hashExtraFields(), row.getLineNumber()));
+                canonicalSku, new Occurrence(products.size(), row.hashExtraFields(), row.getLineNumber()));
         products.add(product);
     }
 
@@ -79,6 +99,17 @@ final class ProductTable implements ImportTable {
         return products.stream()
                 .filter(product -> Skus.getShard(product.sku, partitionCount) == partition)
                 .map(Record.class::cast);
+    }
+
+    /** A sku that looks altered is valid only if the file marks it as text, so the hub must take it verbatim. */
+    private static Product readProduct(CsvRow row, String stockColumn) {
+        String sku = row.getSku("sku");
+        return new Product(
+                sku,
+                readName(row),
+                readUnit(row),
+                row.getInteger(stockColumn, 0, Limits.MAX_BALANCE),
+                Identifiers.findDefect(sku).isPresent());
     }
 
     private static String readName(CsvRow row) {

@@ -199,7 +199,15 @@ class CsvImportTest {
         String row = readRows(Subject.PRODUCTS, "sku,name,unit,on_hand,debt\n" + cell + "," + cell + ",each,5,0\n")
                 .getFirst();
 
-        assertThat(Json.MAPPER.readTree(row)).map(JsonNode::asString).containsExactly(text, text, "each", "5");
+        assertThat(Json.MAPPER.readTree(row)).map(JsonNode::asString).startsWith(text, text, "each", "5");
+    }
+
+    @Test
+    void keepsTwoFormsOfAUpcApartInAnExport() throws IOException {
+        assertThat(readRows(
+                        Subject.PRODUCTS, "sku,name,unit,on_hand\n'04252614,Can,each,5\n'042100005264,Pack,each,9\n"))
+                .hasSize(2)
+                .allMatch(row -> row.endsWith("\"verbatim\":true}"));
     }
 
     @Test

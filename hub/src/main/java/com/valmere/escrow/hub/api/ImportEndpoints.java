@@ -39,10 +39,9 @@ final class ImportEndpoints {
     }
 
     void registerRoutes(Routes routes) {
-        routes.add("POST", "/v1/imports/products", Routes.Access.ADMIN, List.of("update", "verbatim"), request -> {
+        routes.add("POST", "/v1/imports/products", Routes.Access.ADMIN, List.of("update"), request -> {
             boolean updatesNames = request.getBooleanParameter("update");
-            boolean isVerbatim = request.getBooleanParameter("verbatim");
-            return importBatch(request, (parser, body) -> parser.parseProducts(body, updatesNames, isVerbatim));
+            return importBatch(request, (parser, body) -> parser.parseProducts(body, updatesNames));
         });
         routes.add(
                 "POST",
@@ -89,7 +88,7 @@ final class ImportEndpoints {
             batch.fieldsBySku().forEach((sku, field) -> {
                 if (!resolvedSkus.containsKey(sku)) {
                     throw batch.commands().getFirst().command().hasImportItems()
-                            ? SkuLookup.createAlteredSkuProblem(field, sku)
+                            ? SkuLookup.createAlteredSkuProblem(field, sku, "\"verbatim\": true to the row")
                             : Problem.ofInvalidField(
                                     field, "is not an item of this chain: " + Identifiers.describeIdentifier(sku));
                 }

@@ -10,8 +10,8 @@ import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.json.StrictJsonReader;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +46,7 @@ final class ImportParser {
     private final List<ShardCommand> commands = new ArrayList<>();
     private final Map<Integer, String> fieldsByStore = new LinkedHashMap<>();
     private final Map<String, String> fieldsBySku = new LinkedHashMap<>();
-    private final Set<String> skus = new HashSet<>();
+    private final Set<String> skus = new LinkedHashSet<>();
     private final LedgerCommand.Builder[] openCommands;
     private final int[] rowCounts;
     private int rowCount;
@@ -57,6 +57,7 @@ final class ImportParser {
     private long quantity;
     private int store;
     private double unitsPerDay;
+    private boolean isVerbatim;
 
     /** @param resolvedSkus the replacement of each sku that has one */
     ImportParser(int shardCount, Map<String, String> resolvedSkus) {
@@ -66,14 +67,15 @@ final class ImportParser {
         this.rowCounts = new int[shardCount + 1];
     }
 
-    /** Unless {@code isVerbatim}, a sku that looks altered must be that of an existing item. */
-    Batch parseProducts(byte[] body, boolean updatesNames, boolean isVerbatim) {
+    /** Unless its row is verbatim, a sku that looks altered must be that of an existing item. */
+    Batch parseProducts(byte[] body, boolean updatesNames) {
         ImportItems.Row.Builder row = ImportItems.Row.newBuilder();
         ObjectReader rowReader = new ObjectReader()
                 .requireField(Field.SKU, this::readSku)
                 .requireField(Field.NAME, json -> row.setName(json.readText(0, Limits.MAX_TEXT_LENGTH)))
                 .requireField(Field.UNIT, json -> row.setUnit(ItemEndpoints.readUnit(json)))
-                .requireField(Field.STOCK, json -> row.setStock(json.readInteger(0, Limits.MAX_BALANCE)));
+                .requireField(Field.STOCK, json -> row.setStock(json.readInteger(0, Limits.MAX_BALANCE)))
+                .allowField(Field.VERBATIM, json -> isVerbatim = json.readBoolean());
         return parseRows(body, rowReader, () -> {
             if (!isVerbatim && Identifiers.findDefect(sku).isPresent()) {
                 requireKnownSku();
@@ -140,9 +142,17 @@ final class ImportParser {
     }
 
     private void readSku(StrictJsonReader json) {
-        String text = json.readText(1, Skus.MAX_LENGTH);
-        sku = resolvedSkus.getOrDefault(text, text);
-        skus.add(sku);
+        sku = json.readText(1, Skus.MAX_LENGTH);
+    }
+
+    private void readRow(ObjectReader rowReader, StrictJsonReader json) {
+        store = 0;
+        isVerbatim = false;
+        rowReader.readObject(json);
+        if (!isVerbatim) {
+            sku = resolvedSkus.getOrDefault(sku, sku);
+            skus.add(sku);
+        }
     }
 
     private void requireKnownSku() {
@@ -165,8 +175,7 @@ final class ImportParser {
                                                 "rows must have at most " + MAX_ROW_COUNT + " elements")
                                         .addMember("field", "rows");
                             }
-                            store = 0;
-                            rowReader.readObject(json);
+                            readRow(rowReader, json);
                             onRow.run();
                         }))
                 .readBody(body);

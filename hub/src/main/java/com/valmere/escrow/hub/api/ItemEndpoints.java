@@ -157,7 +157,7 @@ final class ItemEndpoints {
                 .thenAccept(result -> {
                     if (result.getItemsCount() == 0) {
                         throw put.hasName()
-                                ? SkuLookup.createAlteredSkuProblem("sku", sku)
+                                ? SkuLookup.createAlteredSkuProblem("sku", sku, "?verbatim=true")
                                 : createUnknownItemProblem(sku, "; only a body with name creates an item");
                     }
                 });

@@ -8,12 +8,13 @@ import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -21,11 +22,11 @@ import java.util.stream.Collectors;
  * are never removed, so a result stays valid. The constructor may run off the event loop.
  */
 final class SkuLookup {
-    private final Map<String, List<String>> lookupSkusBySku;
+    private final Map<String, List<String>> lookupSkusBySku = new LinkedHashMap<>();
     private final Map<Integer, List<String>> lookupSkusByShard;
 
     SkuLookup(Set<String> skus, int shardCount) {
-        lookupSkusBySku = skus.stream().collect(Collectors.toMap(Function.identity(), Skus::listLookupSkus));
+        skus.forEach(sku -> lookupSkusBySku.put(sku, Skus.listLookupSkus(sku)));
         lookupSkusByShard = lookupSkusBySku.values().stream()
                 .flatMap(List::stream)
                 .collect(Collectors.groupingBy(sku -> Skus.getShard(sku, shardCount)));
@@ -43,26 +44,30 @@ final class SkuLookup {
     }
 
     /** Returns the refusal to create an item whose {@code sku} looks altered. */
-    static Problem createAlteredSkuProblem(String field, String sku) {
+    static Problem createAlteredSkuProblem(String field, String sku, String verbatimOption) {
         return Problem.ofInvalidField(
                 field,
-                "is " + Identifiers.describeIdentifier(sku) + "; to create exactly this sku, add ?verbatim=true");
+                "is " + Identifiers.describeIdentifier(sku) + "; to create exactly this sku, add " + verbatimOption);
     }
 
     /** Maps each sku that names an item to the sku with which a command reaches that item. */
     CompletableFuture<Map<String, String>> resolveSkus(Shards shards) {
         return Futures.awaitAll(lookupSkusByShard.entrySet().stream()
                         .map(entry -> findKnownSkus(shards, entry.getKey(), entry.getValue(), false)))
-                .thenApply(results -> {
-                    Set<String> knownSkus =
-                            results.stream().flatMap(List::stream).collect(Collectors.toSet());
-                    Map<String, String> resolvedSkus = new HashMap<>();
-                    lookupSkusBySku.forEach((sku, lookupSkus) -> lookupSkus.stream()
-                            .filter(knownSkus::contains)
-                            .findFirst()
-                            .ifPresent(knownSku -> resolvedSkus.put(sku, chooseSpelling(sku, knownSku))));
-                    return resolvedSkus;
-                });
+                .thenApply(results -> chooseKnownSkus(
+                        results.stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new))));
+    }
+
+    /** The first form of an unknown UPC counts as known for the later ones, so that one batch cannot create it twice. */
+    private Map<String, String> chooseKnownSkus(Set<String> knownSkus) {
+        Map<String, String> resolvedSkus = new HashMap<>();
+        lookupSkusBySku.forEach((sku, lookupSkus) -> lookupSkus.stream()
+                .filter(knownSkus::contains)
+                .findFirst()
+                .ifPresentOrElse(
+                        knownSku -> resolvedSkus.put(sku, chooseSpelling(sku, knownSku)),
+                        () -> knownSkus.add(lookupSkus.getFirst())));
+        return resolvedSkus;
     }
 
     /** Asks one shard after another, so that an item under its own sku needs no other shard to be available. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.hub.SimulatedHubs.Response;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +85,18 @@ class ItemIdentityTest {
 
         assertThat(hubs.get("/v1/items/" + UPC_A).getLong("on_hand")).isEqualTo(9);
         assertThat(hubs.get("/v1/items/" + UPC_E).getLong("on_hand")).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 2"})
+    void oneBatchCreatesTwoFormsOfAUpcOnlyVerbatim(boolean isVerbatim, long expectedItemCount) {
+        String rows = Stream.of(UPC_A, UPC_E)
+                .map(sku -> "{'sku':'%s','name':'','unit':'each','stock':9,'verbatim':%b}".formatted(sku, isVerbatim))
+                .collect(Collectors.joining(","));
+
+        hubs.send("POST", "/v1/imports/products", "{'rows':[" + rows + "]}");
+
+        assertThat(countItems()).isEqualTo(expectedItemCount);
     }
 
     @Test

@@ -43,6 +43,7 @@ public enum Field {
     ROAMING_ALLOWANCE_CAP,
     RECLAIM_POLICY,
     FOUND_LIMIT,
+    VERBATIM,
     STORE_MEMORY_LIMIT_BYTES,
     STATE,
     NOTE,
