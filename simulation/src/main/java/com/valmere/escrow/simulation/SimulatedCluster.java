@@ -100,8 +100,14 @@ public final class SimulatedCluster {
         }
     }
 
+    /** Stops a node for good. */
+    public void removeNode(NodeId id) {
+        simulator.getHost(id).crash();
+        nodeIds.remove(id);
+    }
+
     public void startNodeIfStopped(NodeId id) {
-        if (!simulator.getHost(id).isRunning()) {
+        if (!simulator.getHost(id).isRunning() && nodeIds.contains(id)) {
             startNode(id);
         }
     }

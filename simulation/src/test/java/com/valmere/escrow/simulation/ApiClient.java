@@ -5,6 +5,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.model.Promise;
+import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulator.Simulator;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -23,6 +24,10 @@ final class ApiClient {
     record Request(List<NodeId> nodes, String method, String target, Map<String, String> headers, Object body) {
         static Request ofGet(List<NodeId> nodes, String target) {
             return new Request(nodes, "GET", target, Map.of(), null);
+        }
+
+        static Request ofOperation(TillOperation operation) {
+            return ofWrite(getStoreNodes(operation.store), "POST", operation.type.path, operation.body);
         }
 
         static Request ofWrite(List<NodeId> nodes, String method, String target, Object body) {

@@ -2,9 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.hub.HubSettings;
-import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.replication.RaftReplicaFactory;
@@ -88,11 +86,7 @@ abstract class ChainFixture {
             SimulatedHost host = simulator.getHost(node);
             host.crash();
             host.replaceDisk(backups.get(node));
-            if (node.role() == NodeId.Role.HUB) {
-                DirectoryReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
-                RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
-            }
-            RaftReplicaFactory.trustDisk(host.getDisk(), node);
+            HostSteps.trustDisk(simulator, node);
         }
         // The last messages of the lost nodes would show the restored ones that they are copies.
         simulator.runFor(1_000);

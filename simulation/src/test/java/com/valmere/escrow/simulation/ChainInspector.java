@@ -15,8 +15,9 @@ record ChainInspector(SimulatedChain chain) {
 
     /** Checks that each store has the slice, the exclusive part and the stock record of {@code sku} that the hub shows. */
     void checkStoreRecords(String sku) {
-        for (JsonNode record : listRecords("/v1/items/" + sku + "/slices", "slices")) {
-            int store = record.required("store").asInt();
+        List<JsonNode> records = listRecords("/v1/items/" + sku + "/slices", "slices");
+        for (int store : chain.listOpenStores()) {
+            JsonNode record = records.get(store - 1);
             // A retired store does not learn of new items, and has no slice of them.
             JsonNode item = chain.client
                     .awaitAnswer(Request.ofGet(ApiClient.getStoreNodes(store), "/v1/items/" + sku))
@@ -88,7 +89,7 @@ record ChainInspector(SimulatedChain chain) {
         return hubAudit.path("error").asString("").contains("busy with other audits");
     }
 
-    private static boolean isClean(JsonNode hubAudit) {
+    static boolean isClean(JsonNode hubAudit) {
         return !hubAudit.hasNonNull("error")
                 && hubAudit.required("difference_count").asLong() == 0
                 && hubAudit.required("pending_gift_card_count").asLong() == 0;

@@ -23,8 +23,14 @@ class ChainSimulationTest {
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
-    void chainKeepsItsPromises(long seed) {
+    void chainSurvivesFaults(long seed) {
         assertThat(SeededRun.runSeed(seed).acceptedCount()).isPositive();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void chainSurvivesDisasters(long seed) {
+        assertThat(DisasterRun.runSeed(seed).survivorCount()).isPositive();
     }
 
     @Test

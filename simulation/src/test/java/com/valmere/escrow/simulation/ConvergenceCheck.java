@@ -46,6 +46,7 @@ final class ConvergenceCheck {
         }
         balances.replaceAll((key, credits) -> credits
                 + history.getMaxNetChange(key)
+                - history.sumChanges(key, TillOperation::isPendingDelivery, 1)
                 + (key.kind() == Key.Kind.ITEM ? model.sumRecordCredits(key) : 0));
         return balances;
     }

@@ -9,6 +9,7 @@ import com.valmere.escrow.simulation.model.RunObserver;
 import com.valmere.escrow.simulation.model.TillOperation;
 import com.valmere.escrow.simulation.model.TillOperation.OperationKind;
 import com.valmere.escrow.simulator.Simulator;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,16 +50,17 @@ final class FaultySupplier implements HttpSender {
         return result;
     }
 
-    /** Checks the hub's final list of external actions against the accepted charges and against what ran. */
-    void checkActions(List<JsonNode> actions) {
-        List<TillOperation> charges =
-                streamCharges().filter(TillOperation::isAccepted).toList();
-        P4.check(
-                actions.size() == charges.size()
-                        && actions.stream().map(this::findCharge).toList().containsAll(charges),
-                "the accepted charges %s became the actions %s",
-                charges,
-                actions);
+    /** Checks the hub's final list of external actions against the charges among {@code accepted}, and against what ran. */
+    void checkActions(List<JsonNode> actions, List<TillOperation> accepted) {
+        List<TillOperation> listed = actions.stream().map(this::findCharge).toList();
+        streamCharges().forEach(charge -> {
+            int actionCount = Collections.frequency(listed, charge);
+            P4.check(
+                    actionCount == 1 || (actionCount == 0 && !accepted.contains(charge)),
+                    "%s became %d actions",
+                    charge,
+                    actionCount);
+        });
         for (JsonNode action : actions) {
             String state = action.required("state").asString();
             boolean hasRun = executedByKey.containsKey(keyByCharge.get(findCharge(action)));

@@ -142,6 +142,24 @@ final class HubWorkload {
                 _ -> {});
     }
 
+    /** Runs the world until no request to the hubs is open. */
+    void awaitAnswers() {
+        simulator.runUntil(() -> client.getOpenRequests().stream()
+                .noneMatch(request -> request.nodes().equals(hubNodes)));
+    }
+
+    /** Imports {@code skus} one after the other, and then every account that was imported before. */
+    void repeatImports(List<String> skus) {
+        for (String sku : skus) {
+            importRow(Key.ofItem(sku));
+            awaitAnswers();
+        }
+        hubCredits.keySet().stream()
+                .filter(key -> key.kind() == Key.Kind.ACCOUNT)
+                .forEach(this::importRow);
+        awaitAnswers();
+    }
+
     void awaitRebuild(int store) {
         client.await(Request.ofWrite(hubNodes, "POST", "/v1/stores/" + store + "/rebuild", Map.of()));
     }

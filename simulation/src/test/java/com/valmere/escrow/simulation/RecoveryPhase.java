@@ -56,7 +56,7 @@ record RecoveryPhase(SimulatedChain chain, IntToLongFunction lastPositions) {
     private List<String> listUnmergedWork() {
         ApiClient client = chain.client;
         List<String> work = new ArrayList<>();
-        for (int store = 1; store <= chain.plan.storeCount(); store++) {
+        for (int store : chain.listOpenStores()) {
             long position = lastPositions.applyAsLong(store);
             List<JsonNode> views = new ArrayList<>();
             for (NodeId node : ApiClient.getStoreNodes(store)) {
@@ -76,6 +76,8 @@ record RecoveryPhase(SimulatedChain chain, IntToLongFunction lastPositions) {
                     .body()
                     .path("slices")
                     .valueStream()
+                    .filter(slice -> chain.listOpenStores()
+                            .contains(slice.required("store").asInt()))
                     .filter(slice -> !slice.required("has_applied_directives").asBoolean())
                     .forEach(slice -> work.add(sku + " " + slice));
         }

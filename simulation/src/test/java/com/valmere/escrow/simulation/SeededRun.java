@@ -90,7 +90,9 @@ public final class SeededRun {
         convergence.checkChain(drainTimeMs);
         hubReads.checkArchiveReads();
         model.checkCompleteHistory();
-        chain.supplier.checkActions(new ChainInspector(chain).awaitFinishedActions());
+        chain.supplier.checkActions(
+                new ChainInspector(chain).awaitFinishedActions(),
+                model.getHistory().findOperations(TillOperation::isAccepted));
     }
 
     private void runInterlude() throws IOException {

@@ -74,6 +74,22 @@ final class SimulatedChain {
         }
     }
 
+    /** Returns the stores whose nodes have not been removed. */
+    List<Integer> listOpenStores() {
+        return cluster.getNodeIds().stream()
+                .filter(id -> id.role() == NodeId.Role.STORE)
+                .map(NodeId::group)
+                .distinct()
+                .toList();
+    }
+
+    /** Removes the nodes of {@code store}. Its tills give up their open requests. */
+    void closeStore(int store) {
+        List<NodeId> nodes = ApiClient.getStoreNodes(store);
+        nodes.forEach(cluster::removeNode);
+        client.getOpenRequests().removeIf(request -> request.nodes().equals(nodes));
+    }
+
     void awaitAnswers() {
         simulator.runUntil(() -> client.getOpenRequests().isEmpty());
     }

@@ -124,7 +124,7 @@ final class TillWorkload {
     }
 
     private void sendRequest(TillOperation operation) {
-        client.send(createRequest(operation, operation.body), answer -> {
+        client.send(Request.ofOperation(operation), answer -> {
             if (mayHaveExpired(operation, answer)) {
                 return;
             }
@@ -141,17 +141,13 @@ final class TillWorkload {
             Map<String, Object> body = new LinkedHashMap<>(operation.body);
             body.put("reference", "another request");
             client.send(
-                    createRequest(operation, body),
+                    Request.ofWrite(ApiClient.getStoreNodes(operation.store), "POST", operation.type.path, body),
                     answer -> P1.check(
                             answer.status() == 422 || mayHaveExpired(operation, answer),
                             "another body for %s got %s",
                             operation,
                             answer));
         }
-    }
-
-    private static Request createRequest(TillOperation operation, Map<String, Object> body) {
-        return Request.ofWrite(ApiClient.getStoreNodes(operation.store), "POST", operation.type.path, body);
     }
 
     private <T> T drawElement(List<T> values) {

@@ -5,7 +5,9 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -29,6 +31,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final List<BiPredicate<NodeId, NodeId>> cuts = new ArrayList<>();
     private final List<MessageFilter> filters = new ArrayList<>();
+    private final Map<NodeId, Long> resetTimeUsByRecipient = new HashMap<>();
     private BiFunction<NodeId, NodeId, LinkConditions> conditions = (_, _) -> LinkConditions.LOCAL;
     private long lastArrivalTimeUs;
 
@@ -63,6 +66,11 @@ public final class SimulatedNetwork {
         return () -> filters.remove(filter);
     }
 
+    /** Drops the messages that are on their way to {@code recipient}, as when its machine is replaced. */
+    public void resetConnections(NodeId recipient) {
+        resetTimeUsByRecipient.put(recipient, simulator.getTimeUs());
+    }
+
     /** Heals every cut. Filters stay. */
     public void healAll() {
         cuts.clear();
@@ -90,7 +98,7 @@ public final class SimulatedNetwork {
         long arrivalTimeUs =
                 connection.enqueue(nowUs, channel.isBulk(), payload.size(), link.bytesPerSecond(), latencyUs);
         lastArrivalTimeUs = Math.max(lastArrivalTimeUs, arrivalTimeUs);
-        Runnable delivery = () -> deliver(connection, channel, payload);
+        Runnable delivery = () -> deliver(connection, channel, payload, nowUs);
         long holdUs = drawBoolean(link.reorderProbability()) ? drawReorderDelayUs(link) : 0;
         simulator.scheduleAt(arrivalTimeUs + holdUs, delivery);
         if (drawBoolean(link.duplicateProbability())) {
@@ -102,8 +110,9 @@ public final class SimulatedNetwork {
         sendDisconnectHint(connection.sender, connection.recipient);
     }
 
-    private void deliver(Connection connection, Channel channel, ByteString payload) {
-        if (isCut(connection.sender, connection.recipient)) {
+    private void deliver(Connection connection, Channel channel, ByteString payload, long sendTimeUs) {
+        if (isCut(connection.sender, connection.recipient)
+                || sendTimeUs <= resetTimeUsByRecipient.getOrDefault(connection.recipient, -1L)) {
             return;
         }
         SimulatedProcess recipient = simulator.findProcess(connection.recipient);

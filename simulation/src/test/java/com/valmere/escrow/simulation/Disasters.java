@@ -1,0 +1,230 @@
+package com.valmere.escrow.simulation;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.DiskInventory.Backup;
+import com.valmere.escrow.simulation.model.SurvivalModel;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Faults that destroy or roll back more disks than a group tolerates, each followed by the runbook's steps on the hosts. */
+final class Disasters {
+    /** The longest that a cut outlasts the start of its disaster. */
+    static final long MAX_CUT_DURATION_MS = 16_000;
+
+    private static final long MAX_BRANCH_DURATION_MS = 8_000;
+
+    private static final long MAX_DOWNTIME_MS = 2_000;
+
+    private enum Kind {
+        RESTORE_HUBS,
+        LOSE_TWO_SHARD_DISKS,
+        LOSE_TWO_STORE_DISKS,
+        LOSE_STORE,
+        ROLL_BACK_STORE,
+        ROLL_BACK_NODE,
+        FORK_STORE
+    }
+
+    private final SimulatedChain chain;
+    private final SurvivalModel model;
+    private final RandomGenerator random;
+    private final DiskInventory disks;
+    private final List<Map<NodeId, Backup>> backups = new ArrayList<>();
+    private Damage damage = new Damage();
+
+    Disasters(SimulatedChain chain, SurvivalModel model, DiskInventory disks) {
+        this.chain = chain;
+        this.model = model;
+        this.random = chain.simulator.createRandom();
+        this.disks = disks;
+    }
+
+    /** Returns the record to which later disasters are added. */
+    Damage beginIncident() {
+        damage = new Damage();
+        return damage;
+    }
+
+    void backUpAllDisks() {
+        disks.readArchives();
+        backups.add(chain.cluster.getNodeIds().stream().collect(Collectors.toMap(node -> node, disks::createBackup)));
+    }
+
+    void runRandomDisaster() throws IOException {
+        List<Kind> kinds = List.of(Kind.values());
+        Kind kind = kinds.get(random.nextInt(kinds.size()));
+        List<Integer> stores = chain.listOpenStores();
+        NodeId node =
+                NodeId.ofStore(stores.get(random.nextInt(stores.size())), 1 + random.nextInt(NodeId.REPLICA_COUNT));
+        if (random.nextBoolean()) {
+            cutStoreAroundDisaster(node);
+        }
+        disks.readArchives();
+        switch (kind) {
+            case RESTORE_HUBS -> restoreHubs();
+            case LOSE_TWO_SHARD_DISKS -> loseOtherDisks(chain.hubNodes.get(random.nextInt(chain.hubNodes.size())));
+            case LOSE_TWO_STORE_DISKS -> loseOtherDisks(node);
+            case LOSE_STORE -> {
+                maybeDetachDisk(node);
+                loseStore(node.group());
+            }
+            case ROLL_BACK_STORE -> {
+                maybeDetachDisk(node);
+                rollBackStore(node.group());
+            }
+            case ROLL_BACK_NODE -> rollBackNode(node, drawBackup().get(node));
+            case FORK_STORE -> forkStore(node);
+        }
+    }
+
+    private void cutStoreAroundDisaster(NodeId node) {
+        long leadTimeMs = random.nextBoolean() ? 0 : random.nextLong(MAX_BRANCH_DURATION_MS);
+        long durationMs = leadTimeMs + random.nextLong(MAX_CUT_DURATION_MS);
+        chain.trace("cut store " + node.group() + " for " + durationMs + " ms");
+        chain.simulator.schedule(
+                durationMs, chain.simulator.getNetwork().isolate(node.getGroupMembers()::contains)::heal);
+        chain.simulator.runFor(leadTimeMs);
+    }
+
+    /** Hubs 1 and 2 get backups of possibly different times, and hub 3 stays empty. */
+    private void restoreHubs() throws IOException {
+        chain.trace("restore the hubs");
+        List<Map<NodeId, Backup>> backupsByHub = List.of(drawBackup(), drawBackup());
+        for (NodeId node : chain.hubNodes) {
+            if (node.replica() > backupsByHub.size()) {
+                disks.wipeDisk(node);
+            } else {
+                disks.restoreBackup(node, backupsByHub.get(node.replica() - 1).get(node), SimulatedDisk::copy);
+                HostSteps.trustDisk(chain.simulator, node);
+            }
+        }
+        restartAfterLoss(chain.hubNodes);
+    }
+
+    /** The runbook for a shard also has the other shards' nodes trusted, which deletes their copies of its allowances. */
+    private void loseOtherDisks(NodeId survivor) throws IOException {
+        List<NodeId> nodes = survivor.role() == NodeId.Role.HUB ? chain.hubNodes : survivor.getGroupMembers();
+        if (!awaitReadiness(nodes)) {
+            return;
+        }
+        chain.trace("lose the disks of both peers of " + survivor);
+        for (NodeId node : nodes) {
+            SimulatedHost host = chain.simulator.getHost(node);
+            host.crash();
+            // The copy has none of the disk's current faults.
+            host.replaceDisk(host.getDisk().copyBlockDevice());
+            if (node.equals(survivor)) {
+                HostSteps.promoteDisk(chain.simulator, node);
+            } else if (node.group() == survivor.group()) {
+                disks.wipeDisk(node);
+            } else {
+                HostSteps.trustDisk(chain.simulator, node);
+            }
+        }
+        restartAfterLoss(nodes);
+    }
+
+    private boolean awaitReadiness(List<NodeId> nodes) {
+        boolean areReady = chain.simulator.tryRunUntil(
+                () -> nodes.stream().allMatch(chain.cluster::isReady), MAX_BRANCH_DURATION_MS);
+        disks.readArchives();
+        return areReady;
+    }
+
+    /** In one case of three, the disk that {@code node} is about to lose turns up before the repair. */
+    private void maybeDetachDisk(NodeId node) {
+        if (random.nextInt(3) == 0) {
+            chain.trace("keep the disk of " + node);
+            disks.detachDisk(node);
+            damage.storesWithDetachedDisk.add(node.group());
+        }
+    }
+
+    private void loseStore(int store) {
+        chain.trace("lose all disks of store " + store);
+        ApiClient.getStoreNodes(store).forEach(disks::wipeDisk);
+        damage.lostStores.add(store);
+        recordStoreLoss(store);
+    }
+
+    /** Restores either snapshots of the block devices, which no node can notice, or trusted copies of the files. */
+    private void rollBackStore(int store) throws IOException {
+        Map<NodeId, Backup> backup = drawBackup();
+        boolean isFileCopy = random.nextInt(3) == 0;
+        chain.trace("roll back store " + store + (isFileCopy ? " from file copies" : " below the file system"));
+        for (NodeId node : ApiClient.getStoreNodes(store)) {
+            disks.restoreBackup(
+                    node, backup.get(node), isFileCopy ? SimulatedDisk::copy : SimulatedDisk::copyBlockDevice);
+            if (isFileCopy) {
+                HostSteps.trustDisk(chain.simulator, node);
+            }
+        }
+        damage.lostStores.remove(store);
+        restartAfterLoss(ApiClient.getStoreNodes(store));
+    }
+
+    private void rollBackNode(NodeId node, Backup backup) {
+        chain.trace("roll back " + node);
+        disks.restoreBackup(node, backup, SimulatedDisk::copyBlockDevice);
+        restartAfterLoss(List.of(node));
+    }
+
+    /**
+     * {@code node} commits with one peer, is rolled back, and commits other operations with the other peer. No running node has
+     * seen the first branch then, which only the first peer's disk holds.
+     */
+    private void forkStore(NodeId node) {
+        if (!awaitReadiness(node.getGroupMembers())) {
+            return;
+        }
+        List<NodeId> peers = getPeers(node);
+        chain.trace("fork the log of " + node + ", first with " + peers.getFirst());
+        Runnable restartSecondPeer = chain.nodeFaults.crashNode(peers.getLast());
+        Backup backup = disks.createBackup(node);
+        chain.simulator.runFor(random.nextLong(MAX_BRANCH_DURATION_MS));
+        Runnable restartFirstPeer = chain.nodeFaults.crashNode(peers.getFirst());
+        disks.readArchives();
+        rollBackNode(node, backup);
+        restartSecondPeer.run();
+        chain.simulator.runFor(random.nextLong(MAX_BRANCH_DURATION_MS));
+        restartFirstPeer.run();
+    }
+
+    private void restartAfterLoss(List<NodeId> nodes) {
+        // A delayed message from before the loss would show every restored node that it is a copy.
+        nodes.forEach(chain.simulator.getNetwork()::resetConnections);
+        if (nodes.getFirst().role() == NodeId.Role.STORE) {
+            recordStoreLoss(nodes.getFirst().group());
+        } else {
+            damage.areHubsRestored = true;
+            IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(disks::recordDiskLoss);
+        }
+        chain.simulator.runFor(random.nextLong(MAX_DOWNTIME_MS));
+        nodes.forEach(chain.cluster::startNodeIfStopped);
+    }
+
+    private void recordStoreLoss(int store) {
+        damage.affectedStores.add(store);
+        model.recordRewind(store);
+        disks.recordDiskLoss(store);
+    }
+
+    private Map<NodeId, Backup> drawBackup() {
+        int index = random.nextInt(backups.size());
+        chain.trace("use backup " + index);
+        return backups.get(index);
+    }
+
+    private static List<NodeId> getPeers(NodeId node) {
+        return node.getGroupMembers().stream()
+                .filter(member -> !member.equals(node))
+                .toList();
+    }
+}

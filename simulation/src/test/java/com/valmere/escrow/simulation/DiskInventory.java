@@ -1,0 +1,157 @@
+package com.valmere.escrow.simulation;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulation.model.ListedOperation;
+import com.valmere.escrow.simulation.model.SurvivalModel;
+import com.valmere.escrow.simulation.model.TillOperation;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds out which operations the disks hold, without the product's recovery code. It searches the bytes of a store's event
+ * logs for each operation's unique reference. A hub's archive is compressed, so it remembers what each hub node has listed.
+ */
+final class DiskInventory {
+    private static final Pattern REFERENCE = Pattern.compile("<op ([^<>]+)>");
+    private static final Pattern EVENT_LOG_PATH = Pattern.compile("(.*/)?state/\\d+\\.log");
+    private static final long READ_TIMEOUT_MS = 100;
+
+    /** A copy of a node's disk, with the ids of the operations that its archive is known to hold. */
+    record Backup(SimulatedDisk disk, Set<String> archivedIds) {}
+
+    private final SimulatedChain chain;
+    private final SurvivalModel model;
+    private final Map<NodeId, Set<String>> archivedIdsByNode = new HashMap<>();
+
+    /** By store: the disks that survive although no node runs from them. */
+    private final Map<Integer, List<SimulatedDisk>> detachedDisks = new HashMap<>();
+
+    DiskInventory(SimulatedChain chain, SurvivalModel model) {
+        this.chain = chain;
+        this.model = model;
+        chain.cluster.getNodeIds().forEach(node -> archivedIdsByNode.put(node, new HashSet<>()));
+    }
+
+    static String createReference(TillOperation operation) {
+        return "<op " + operation.getId() + ">";
+    }
+
+    /** Asks every hub node what it has archived. Runs the world until all have answered, or for {@link #READ_TIMEOUT_MS}. */
+    void readArchives() {
+        List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
+        for (int store = 1; store <= chain.plan.storeCount(); store++) {
+            for (NodeId node : NodeId.ofHub(1, Keys.getHomeShard(store, chain.plan.shardCount()))
+                    .getGroupMembers()) {
+                responses.add(chain.simulator
+                        .getHost(node)
+                        .sendGet("/v1/stores/" + store + "/operations?limit=10000&consistency=stale"));
+                responses
+                        .getLast()
+                        .thenAccept(response -> Json.MAPPER
+                                .readTree(response.body())
+                                .path("operations")
+                                .forEach(json -> archivedIdsByNode.get(node).add(new ListedOperation(json).getId())));
+            }
+        }
+        chain.simulator.tryRunUntil(() -> responses.stream().allMatch(CompletableFuture::isDone), READ_TIMEOUT_MS);
+        responses.forEach(response -> response.cancel(false));
+    }
+
+    /** Keeps a copy of a store node's disk as it is now. */
+    void detachDisk(NodeId node) {
+        getDetachedDisks(node.group())
+                .add(chain.simulator.getHost(node).getDisk().copy());
+    }
+
+    List<SimulatedDisk> getDetachedDisks(int store) {
+        return detachedDisks.computeIfAbsent(store, _ -> new ArrayList<>());
+    }
+
+    /** Returns those of {@code operations} that the disk of a running store holds, and no hub. */
+    List<TillOperation> listUnarchived(List<TillOperation> operations) {
+        readArchives();
+        Set<String> loggedIds = searchEventLogs(chain.listOpenStores().stream().flatMap(this::streamNodeDisks));
+        return operations.stream()
+                .filter(operation -> isLogged(operation, loggedIds) && !isArchived(operation))
+                .toList();
+    }
+
+    Backup createBackup(NodeId node) {
+        return new Backup(
+                chain.simulator.getHost(node).getDisk().copyBlockDevice(), Set.copyOf(archivedIdsByNode.get(node)));
+    }
+
+    /** Cuts the node's power, and replaces its disk by a copy that {@code copier} makes of {@code backup}. */
+    void restoreBackup(NodeId node, Backup backup, UnaryOperator<SimulatedDisk> copier) {
+        wipeDisk(node);
+        chain.simulator.getHost(node).replaceDisk(copier.apply(backup.disk()));
+        archivedIdsByNode.get(node).addAll(backup.archivedIds());
+    }
+
+    /** Cuts the node's power, and replaces its disk by an empty one. */
+    void wipeDisk(NodeId node) {
+        chain.simulator.getHost(node).losePower();
+        chain.simulator.getHost(node).wipeDisk();
+        archivedIdsByNode.get(node).clear();
+    }
+
+    /** Tells the model which operations of {@code store} are still on a disk. */
+    void recordDiskLoss(int store) {
+        // Delivers the answers that the destroyed nodes had already sent.
+        chain.simulator.runFor(0);
+        Set<String> loggedIds =
+                searchEventLogs(Stream.concat(streamNodeDisks(store), getDetachedDisks(store).stream()));
+        model.recordDiskLoss(store, operation -> isArchived(operation) || isLogged(operation, loggedIds));
+    }
+
+    /** The record of a refusal has the reference too, so a match does not prove that the log holds the acceptance. */
+    private boolean isLogged(TillOperation operation, Set<String> loggedIds) {
+        return loggedIds.contains(operation.getId()) && !model.wasRefused(operation);
+    }
+
+    private boolean isArchived(TillOperation operation) {
+        return archivedIdsByNode.values().stream().anyMatch(ids -> ids.contains(operation.getId()));
+    }
+
+    private Stream<SimulatedDisk> streamNodeDisks(int store) {
+        return ApiClient.getStoreNodes(store).stream()
+                .map(node -> chain.simulator.getHost(node).getDisk());
+    }
+
+    private static Set<String> searchEventLogs(Stream<SimulatedDisk> disks) {
+        return disks.flatMap(disk -> disk.listAllPaths().stream()
+                        .filter(EVENT_LOG_PATH.asMatchPredicate())
+                        .map(path -> readFile(disk, path)))
+                .flatMap(content -> REFERENCE.matcher(content).results())
+                .map(match -> match.group(1))
+                .collect(Collectors.toSet());
+    }
+
+    private static String readFile(SimulatedDisk disk, String path) {
+        try (DiskFile file = disk.openFile(path)) {
+            ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+            file.read(0, content);
+            return new String(content.array(), StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

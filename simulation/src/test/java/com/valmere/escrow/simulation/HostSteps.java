@@ -1,0 +1,32 @@
+package com.valmere.escrow.simulation;
+
+import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.hub.RestoreMarker;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.Simulator;
+import java.io.IOException;
+
+/** What {@code escrow host trust} and {@code escrow host promote} do to the disk of a stopped node. */
+final class HostSteps {
+    private HostSteps() {}
+
+    static void trustDisk(Simulator simulator, NodeId node) throws IOException {
+        RaftReplicaFactory.trustDisk(prepareDisk(simulator, node), node);
+    }
+
+    static void promoteDisk(Simulator simulator, NodeId node) throws IOException {
+        RaftReplicaFactory.promoteDisk(prepareDisk(simulator, node), node);
+    }
+
+    private static Disk prepareDisk(Simulator simulator, NodeId node) throws IOException {
+        SimulatedHost host = simulator.getHost(node);
+        if (node.role() == NodeId.Role.HUB) {
+            DirectoryReplica.deleteFiles(host.getDisk(), simulator.getShardCount());
+            RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
+        }
+        return host.getDisk();
+    }
+}

@@ -1,0 +1,153 @@
+package com.valmere.escrow.simulation;
+
+import static com.valmere.escrow.simulation.model.Promise.P1;
+
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.cluster.restore.NodeAccess;
+import com.valmere.escrow.cluster.restore.Salvage;
+import com.valmere.escrow.cluster.restore.StoppedLog;
+import com.valmere.escrow.replication.PreservedDirectories;
+import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.store.salvage.SurvivingLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** An operator who follows the runbooks after a disaster, with the production {@link Salvage} procedure. */
+final class Repairs {
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration SHORT_STEP_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_WRITES_BEFORE_INTERRUPTION = 30;
+
+    private final SimulatedChain chain;
+    private final DiskInventory disks;
+    private final RandomGenerator random;
+    private final Salvage salvage;
+
+    Repairs(SimulatedChain chain, DiskInventory disks) {
+        this.chain = chain;
+        this.disks = disks;
+        this.random = chain.simulator.createRandom();
+        this.salvage = new Salvage(new SimulatedAccess(chain.simulator), STEP_TIMEOUT, chain::trace);
+    }
+
+    /** Returns what {@code escrow audit} finds at the stores. */
+    List<String> listFindings() {
+        return salvage.diagnoseStores(chain.listOpenStores()).stream()
+                .flatMap(Diagnosis::describeFindings)
+                .toList();
+    }
+
+    /** Begins a repair, which faults may defeat, and which is killed just after it has sent one of its writes. */
+    void attemptRepair(Damage damage) throws IOException {
+        NodeAccess access = new SimulatedAccess(chain.simulator) {
+            private int remainingWriteCount = random.nextInt(MAX_WRITES_BEFORE_INTERRUPTION);
+
+            @Override
+            public Response sendRequest(NodeId node, String method, String target, Object body, Duration timeout)
+                    throws IOException {
+                Response response = super.sendRequest(node, method, target, body, timeout);
+                if (method.equals("POST") && remainingWriteCount-- == 0) {
+                    throw new CommandException("killed after POST " + target);
+                }
+                return response;
+            }
+        };
+        try {
+            restartStores(new Salvage(access, SHORT_STEP_TIMEOUT, chain::trace), damage);
+        } catch (CommandException e) {
+            chain.trace("the repair fails: " + e.getMessage());
+        }
+    }
+
+    /** Runs {@code store rebuild} where it is needed, and then {@code store salvage} or {@code store resync}. */
+    void completeRepair(Damage damage) throws IOException {
+        for (Diagnosis diagnosis : salvage.diagnoseStores(chain.listOpenStores())) {
+            int store = diagnosis.store();
+            if (!diagnosis.hasQuorum()) {
+                // A second disaster may hit the one node from which the others were refilling.
+                P1.check(
+                        damage.lostStores.contains(store) || Collections.frequency(damage.affectedStores, store) > 1,
+                        "store %d does not regain its quorum",
+                        store);
+                endHistory(store);
+                ApiClient.getStoreNodes(store).forEach(disks::wipeDisk);
+                chain.cluster.startNewNodes(ApiClient.getStoreNodes(store));
+                chain.simulator.runUntil(
+                        () -> ApiClient.getStoreNodes(store).stream().allMatch(chain.cluster::isReady));
+                damage.storesWithDetachedDisk.remove(store);
+            }
+        }
+        restartStores(salvage, damage);
+    }
+
+    /** Runs {@code store retire --lost} with all the disks that {@code store} has left. */
+    void retireLostStore(int store) throws IOException {
+        chain.closeStore(store);
+        chain.operator.retireStore(store, true);
+        chain.operator.awaitAnswers();
+        endHistory(store);
+    }
+
+    private void endHistory(int store) throws IOException {
+        chain.trace("end the history of store " + store);
+        for (NodeId node : ApiClient.getStoreNodes(store)) {
+            disks.detachDisk(node);
+            disks.wipeDisk(node);
+        }
+        salvage.rebuildStores(List.of(store), readDetachedLogs(store));
+    }
+
+    private void restartStores(Salvage procedure, Damage damage) throws IOException {
+        // The runbook has a resync follow a restore. Neither a salvage in its place nor a needless resync may do harm.
+        boolean isResync = random.nextInt(8) < (damage.areHubsRestored ? 6 : 1);
+        List<Integer> stores = new ArrayList<>();
+        List<StoppedLog> logs = new ArrayList<>();
+        for (Diagnosis diagnosis : procedure.diagnoseStores(chain.listOpenStores())) {
+            diagnosis.describeFindings().forEach(chain::trace);
+            int store = diagnosis.store();
+            List<StoppedLog> storeLogs = damage.areHubsRestored || damage.storesWithDetachedDisk.contains(store)
+                    ? readDetachedLogs(store)
+                    : List.of();
+            if (diagnosis.hasQuorum() && (isResync || diagnosis.needsSalvage() || !storeLogs.isEmpty())) {
+                stores.add(store);
+                logs.addAll(storeLogs);
+            }
+        }
+        chain.trace((isResync ? "resync stores " : "salvage stores ") + stores);
+        procedure.restartStores(stores, logs);
+    }
+
+    private List<StoppedLog> readDetachedLogs(int store) throws IOException {
+        List<Disk> directories = new ArrayList<>();
+        for (SimulatedDisk detached : disks.getDetachedDisks(store)) {
+            // A replay writes.
+            Disk disk = detached.copy();
+            PreservedDirectories preserved = new PreservedDirectories(disk);
+            for (String name : preserved.listNames()) {
+                directories.add(preserved.openDirectory(name));
+            }
+            if (DiskSeals.findOwner(disk) != null) {
+                directories.add(disk);
+            }
+        }
+        List<StoppedLog> logs = new ArrayList<>();
+        for (Disk directory : directories) {
+            logs.add(new StoppedLog(
+                    "detached directory " + logs.size(),
+                    SurvivingLog.replayDirectory(
+                            directory,
+                            store,
+                            chain.plan.shardCount(),
+                            chain.plan.storeSettings().log())));
+        }
+        return logs;
+    }
+}
