@@ -18,7 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
@@ -191,12 +191,13 @@ record ReportMerger(
         // A later report may spend standby units that an earlier one credits, so a grant between them would be
         // unbacked.
         List<Runnable> deferredGrants = new ArrayList<>();
-        Executor grantExecutor = reports.size() > 1 && session.hasStockRecords() ? deferredGrants::add : Runnable::run;
+        Consumer<Runnable> grantScheduler =
+                reports.size() > 1 && session.hasStockRecords() ? deferredGrants::add : Runnable::run;
         LongSortedSet overdrawnKeys = new LongAVLTreeSet();
         for (Report report : reports) {
             KeySumsReader.forEach(report.getSums(), keys -> table.prefetch(keys, session), sum -> {
-                Escrow escrow = applySum(session, sum, isNewEpoch, overdrawnKeys, grantExecutor);
-                refillIfUsed(escrow, session, sum, isNewEpoch, grantExecutor);
+                Escrow escrow = applySum(session, sum, isNewEpoch, overdrawnKeys, grantScheduler);
+                refillIfUsed(escrow, session, sum, isNewEpoch, grantScheduler);
             });
             workCounts.mergedEntryCount += report.getSums().getKeyCount();
         }
@@ -206,7 +207,11 @@ record ReportMerger(
 
     /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
     private Escrow applySum(
-            Session session, KeySum sum, boolean isBacklog, LongSortedSet overdrawnKeys, Executor grantExecutor) {
+            Session session,
+            KeySum sum,
+            boolean isBacklog,
+            LongSortedSet overdrawnKeys,
+            Consumer<Runnable> grantScheduler) {
         Escrow escrow = accounts.getOrPark(sum.key);
         long heldChange = sum.retained - sum.spent - sum.released;
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
@@ -217,7 +222,7 @@ record ReportMerger(
         }
         accounts.addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
         if (escrow instanceof Item item) {
-            applyItemSum(item, session, sum, isBacklog, grantExecutor);
+            applyItemSum(item, session, sum, isBacklog, grantScheduler);
         }
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
@@ -226,7 +231,8 @@ record ReportMerger(
         return escrow;
     }
 
-    private void applyItemSum(Item item, Session session, KeySum sum, boolean isBacklog, Executor grantExecutor) {
+    private void applyItemSum(
+            Item item, Session session, KeySum sum, boolean isBacklog, Consumer<Runnable> grantScheduler) {
         long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
         item.addSold(sold);
         if (sold > 0) {
@@ -239,18 +245,19 @@ record ReportMerger(
         if (sum.isCarried) {
             long received = sum.retained + counts.applyStockSums(item, session, sum);
             if (received > 0) {
-                grantExecutor.execute(() -> refills.grantOwnGoods(item, session, received));
+                grantScheduler.accept(() -> refills.grantOwnGoods(item, session, received));
             }
         }
     }
 
     /** After a single report, the refill directly follows the key's sums, while its row is in the CPU cache. */
-    private void refillIfUsed(Escrow escrow, Session session, KeySum sum, boolean isNewEpoch, Executor grantExecutor) {
+    private void refillIfUsed(
+            Escrow escrow, Session session, KeySum sum, boolean isNewEpoch, Consumer<Runnable> grantScheduler) {
         // A refill after a mere release would undo the recall.
         boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
         // A long cut touches far more accounts than items, and they can wait for their next purchase.
         if (isUsed && (!isNewEpoch || Keys.isItem(sum.key))) {
-            grantExecutor.execute(() -> refills.refillSlice(escrow, session));
+            grantScheduler.accept(() -> refills.refillSlice(escrow, session));
         }
         // The review of a watched item gives the released units to those that wait for them.
         if (escrow instanceof Item item
