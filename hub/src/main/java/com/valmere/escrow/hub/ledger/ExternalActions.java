@@ -61,7 +61,10 @@ final class ExternalActions {
                 : store + "\n" + charge.getTill() + "\n" + charge.getSequence() + "\n" + charge.getSupplier() + "\n"
                         + charge.getAmount();
         if (settings.isVersion1() || knownCharges.find(key) == null) {
-            addAction(ExternalAction.newBuilder().setStore(store).setSupplierCharge(charge));
+            addAction(ExternalAction.newBuilder()
+                    .setStore(store)
+                    .setSupplierCharge(charge)
+                    .setHasIdentityKey(!settings.isVersion1()));
             knownCharges.put(key, Tick.getDefaultInstance());
         }
     }

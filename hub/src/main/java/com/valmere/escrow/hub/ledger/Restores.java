@@ -31,6 +31,7 @@ final class Restores {
     private long recordedAtMs;
     private long backupTimeMs;
     private long endActionId;
+    private boolean isBackupVersion1;
 
     Restores(Sessions sessions, LedgerClock clock) {
         this.sessions = sessions;
@@ -47,10 +48,11 @@ final class Restores {
     }
 
     /** The current command must be the first since the backup, whose actions have ids below {@code nextActionId}. */
-    void recordRestore(long nextActionId) {
+    void recordRestore(long nextActionId, boolean isVersion1) {
         // A store that still replays an earlier restore has charges from as early as that backup.
         if (sessions.getAll().stream().noneMatch(session -> !session.isRetired() && isReplaying(session.getStore()))) {
             backupTimeMs = clock.getPreviousWallTimeMs();
+            isBackupVersion1 = isVersion1;
         }
         recordedAtMs = clock.getWallTimeMs();
         endActionId = nextActionId;
@@ -75,10 +77,12 @@ final class Restores {
     /** Returns a new {@code action} with what the lost ledger may have done, if it can have had the same one. */
     ExternalAction reviseNewAction(ExternalAction action) {
         if (action.hasSupplierCharge()) {
+            // The two versions derive a charge's key differently, and the lost ledger may have been upgraded at any
+            // time.
+            ActionProgress progress =
+                    isBackupVersion1 ? markInDoubt(action.getProgress()) : openLostAttempt(action.getProgress());
             return isReplaying(action.getStore()) && !action.getSupplierCharge().getIsQueued()
-                    ? action.toBuilder()
-                            .setProgress(openLostAttempt(action.getProgress()))
-                            .build()
+                    ? action.toBuilder().setProgress(progress).build()
                     : action;
         }
         // The lost ledger's notice of the same overrun had another idempotency key, so no receiver can deduplicate it.
@@ -135,6 +139,7 @@ final class Restores {
             RestoreImage.Builder restore = image.getRestoreBuilder()
                     .setRecordedAtMs(recordedAtMs)
                     .setBackupTimeMs(backupTimeMs)
+                    .setIsBackupVersion1(isBackupVersion1)
                     .setEndActionId(endActionId);
             firstEpochByStore.forEach((store, epoch) -> restore.addFirstEpochs(
                     SessionEpoch.newBuilder().setStore(store).setEpoch(epoch)));
@@ -146,6 +151,7 @@ final class Restores {
         recordedAtMs = restore.getRecordedAtMs();
         backupTimeMs = restore.getBackupTimeMs();
         endActionId = restore.getEndActionId();
+        isBackupVersion1 = restore.getIsBackupVersion1();
         restore.getFirstEpochsList().forEach(first -> firstEpochByStore.put(first.getStore(), first.getEpoch()));
     }
 }

@@ -23,12 +23,19 @@ final class Settings {
     private long storeMemoryLimitToken;
     private long foundLimitToken;
     private int formatVersion = FormatVersion.NONE;
+    private boolean wasVersion1;
 
     int getFormatVersion() {
         return formatVersion;
     }
 
+    /** Returns whether the state had version 1 before the current command. */
+    boolean wasVersion1() {
+        return wasVersion1;
+    }
+
     void raiseFormatVersion(int commandVersion) {
+        wasVersion1 = isVersion1();
         formatVersion = Math.max(formatVersion, commandVersion);
     }
 

@@ -160,7 +160,7 @@ final class Shard {
 
     private CommandResult.Builder recordRestore(RecordRestore command) {
         if (!restores.isRecorded(command.getTrustedAtMs())) {
-            restores.recordRestore(records.actions.getNextId());
+            restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
             sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);
         }

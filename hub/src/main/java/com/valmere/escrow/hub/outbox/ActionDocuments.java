@@ -56,8 +56,9 @@ public final class ActionDocuments {
     }
 
     /**
-     * Returns the key under which every attempt is sent. A charge's key derives from the store's record of it, and not
-     * from the action's id, so it stays the same when a ledger that was restored from a backup merges the charge again.
+     * Returns the key under which every attempt is sent. A charge's key derives from the till's request, and not from
+     * the action's id or a position, so it stays the same when restored hubs merge the charge again, even from another branch
+     * of the store's log.
      */
     public static String getIdempotencyKey(ExternalAction action) {
         SupplierCharge charge = action.getSupplierCharge();
@@ -65,7 +66,7 @@ public final class ActionDocuments {
         List<Object> identity = action.hasSupplierCharge()
                 ? List.of(
                         action.getStore(),
-                        charge.getPosition(),
+                        action.getHasIdentityKey() ? 0 : charge.getPosition(),
                         charge.getTill(),
                         charge.getSequence(),
                         charge.getSupplier(),

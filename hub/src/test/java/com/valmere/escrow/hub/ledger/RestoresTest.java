@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.outbox.ActionDocuments;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.ExternalAction;
@@ -9,10 +10,13 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -104,6 +108,43 @@ class RestoresTest {
         assertThat(listOpenAttempts()).containsExactly(true, false);
     }
 
+    @Test
+    void replayedChargeHasTheSameKeyAtAnyPosition() {
+        assertThat(ActionDocuments.getIdempotencyKey(replayCharge(FormatVersion.CURRENT, 5)))
+                .isEqualTo(ActionDocuments.getIdempotencyKey(replayCharge(FormatVersion.CURRENT, 9)));
+    }
+
+    @Test
+    void replayedChargeIsInDoubtOnlyIfTheBackupPrecedesTheUpgrade() {
+        assertThat(OpenActions.getState(replayCharge(FormatVersion.V1, 5))).isEqualTo(State.STATE_IN_DOUBT);
+        assertThat(OpenActions.getState(replayCharge(FormatVersion.CURRENT, 5))).isEqualTo(State.STATE_PENDING);
+    }
+
+    private static ExternalAction replayCharge(int backupVersion, long position) {
+        Ledger ledger = ModelChain.createLedger(1, new SimulatedDisk(0));
+        LedgerCommand.Builder command = LedgerCommand.newBuilder().setTimeMs(1);
+        ledger.apply(
+                1,
+                command.setFormatVersion(backupVersion)
+                        .setTick(Tick.getDefaultInstance())
+                        .build());
+        command.setFormatVersion(FormatVersion.CURRENT);
+        ledger.apply(
+                2,
+                command.setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1))
+                        .build());
+        Report.Builder report =
+                Report.newBuilder().setStore(1).setShard(1).setEpoch(1).setEndPosition(position);
+        report.addSupplierChargesBuilder()
+                .setPosition(position)
+                .setTill("t")
+                .setSequence(1)
+                .setSupplier("dairy")
+                .setAmount(10);
+        ledger.apply(3, command.setMergeReport(report).build());
+        return listActions(ledger).getFirst();
+    }
+
     private void mergeCharges(int count) {
         for (int i = 0; i < count; i++) {
             store.logCharge(SupplierCharge.newBuilder());
@@ -131,8 +172,11 @@ class RestoresTest {
     }
 
     private List<ExternalAction> listActions() {
-        return chain.ledger
-                .query(LedgerQuery.newBuilder()
+        return listActions(chain.ledger);
+    }
+
+    private static List<ExternalAction> listActions(Ledger ledger) {
+        return ledger.query(LedgerQuery.newBuilder()
                         .setListActions(ModelChain.FIRST_PAGE)
                         .build())
                 .getActionsList();
