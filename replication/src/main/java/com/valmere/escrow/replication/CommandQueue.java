@@ -17,7 +17,7 @@ final class CommandQueue<R> {
     /** Approximates the heap that a waiting command needs besides its bytes. */
     private static final int COMMAND_OVERHEAD_BYTES = 64;
 
-    private record Submission<R>(ByteString command, CompletableFuture<R> result) {}
+    private record Submission<R>(ByteString command, boolean isDeferrable, CompletableFuture<R> result) {}
 
     private record Batch<R>(long index, int term, List<CompletableFuture<R>> results) {}
 
@@ -25,12 +25,13 @@ final class CommandQueue<R> {
     private final ArrayDeque<Submission<R>> waiting = new ArrayDeque<>();
     private final ArrayDeque<Batch<R>> unappliedBatches = new ArrayDeque<>();
     private long waitingBytes;
+    private int deferrableCount;
 
     CommandQueue(RaftSettings settings) {
         this.settings = settings;
     }
 
-    CompletableFuture<R> addCommand(ByteString command) {
+    CompletableFuture<R> addCommand(ByteString command, boolean isDeferrable) {
         if (command.size() > RaftSettings.MAX_COMMAND_SIZE_BYTES) {
             return CompletableFuture.failedFuture(new IllegalArgumentException("the command has " + command.size()
                     + " bytes, but the limit is " + RaftSettings.MAX_COMMAND_SIZE_BYTES));
@@ -39,14 +40,15 @@ final class CommandQueue<R> {
             return CompletableFuture.failedFuture(
                     new OverloadedException(waiting.size() + " commands are already waiting for replication"));
         }
-        Submission<R> submission = new Submission<>(command, new CompletableFuture<>());
+        Submission<R> submission = new Submission<>(command, isDeferrable, new CompletableFuture<>());
         waiting.add(submission);
+        deferrableCount += isDeferrable ? 1 : 0;
         waitingBytes += command.size() + COMMAND_OVERHEAD_BYTES;
         return submission.result();
     }
 
-    boolean hasWaitingCommands() {
-        return !waiting.isEmpty();
+    boolean isEntryDue(boolean hasUncommittedEntry) {
+        return waiting.size() > (hasUncommittedEntry ? deferrableCount : 0);
     }
 
     long getWaitingBytes() {
@@ -60,6 +62,7 @@ final class CommandQueue<R> {
         long sizeBytes = 0;
         do {
             Submission<R> submission = waiting.remove();
+            deferrableCount -= submission.isDeferrable() ? 1 : 0;
             entry.addCommands(submission.command());
             results.add(submission.result());
             sizeBytes += submission.command().size();
@@ -87,6 +90,7 @@ final class CommandQueue<R> {
         unappliedBatches.clear();
         waiting.clear();
         waitingBytes = 0;
+        deferrableCount = 0;
         results.forEach(result -> result.completeExceptionally(failure));
     }
 }

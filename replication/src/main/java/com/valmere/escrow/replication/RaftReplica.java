@@ -85,11 +85,20 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     @Override
     public CompletableFuture<R> submit(ByteString command) {
+        return addCommand(command, false);
+    }
+
+    @Override
+    public CompletableFuture<R> submitDeferrable(ByteString command) {
+        return addCommand(command, true);
+    }
+
+    private CompletableFuture<R> addCommand(ByteString command, boolean isDeferrable) {
         if (!isLeader) {
             return CompletableFuture.failedFuture(new UnavailableException(context.id() + " is not the leader"));
         }
         scheduleProposal();
-        return commands.addCommand(command);
+        return commands.addCommand(command, isDeferrable);
     }
 
     @Override
@@ -271,7 +280,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         }
         if (transfer.isRunning()) {
             transfer.triggerElection(consensus);
-        } else if (commands.hasWaitingCommands()) {
+        } else if (commands.isEntryDue(log.getLastIndex() > log.getCommitIndex())) {
             consensus.appendEntry(commands.createEntry(log.getLastIndex() + 1, log.getTerm()));
         }
     }

@@ -5,7 +5,7 @@ package com.valmere.escrow.replication;
  *
  * @param heartbeatIntervalMs the longest time for which a leader sends a follower nothing
  * @param leaderTimeoutMs how long a follower on an unloaded machine waits for its leader before it campaigns
- * @param isCommitBroadcast whether a commit gets a message of its own, or waits for the next append or heartbeat
+ * @param isCommitBroadcast whether followers learn at once what they may commit, or with the next append or heartbeat
  * @param maxInFlightEntryCount the limit of uncommitted entries, and of the unanswered appends to a follower
  * @param maxBatchBytes the limit of an entry and of an append message, unless a single command is larger
  * @param maxPendingBytes the limit of the commands that wait for an entry
@@ -31,7 +31,7 @@ public record RaftSettings(
 
     /** For three nodes with wide-area round trips, whose commands may take hundreds of milliseconds. */
     public static final RaftSettings SHARD =
-            new RaftSettings(200, 1_000, true, 1, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
+            new RaftSettings(200, 1_000, true, 32, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
 
     /** Returns these settings with a snapshot every {@code entryCount} entries, and log files small enough to match. */
     public RaftSettings withSnapshotInterval(int entryCount) {

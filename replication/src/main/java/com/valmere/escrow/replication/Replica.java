@@ -28,6 +28,14 @@ public interface Replica<R> {
      */
     CompletableFuture<R> submit(ByteString command);
 
+    /**
+     * Like {@link #submit}, but {@code command} starts no entry while another is uncommitted. It waits for that commit or
+     * for the next command of {@link #submit}, which saves fsyncs. The order of all commands is kept.
+     */
+    default CompletableFuture<R> submitDeferrable(ByteString command) {
+        return submit(command);
+    }
+
     /** Completes, on any member, once its state machine reflects everything committed before the call. */
     CompletableFuture<Void> awaitReadBarrier();
 

@@ -63,6 +63,7 @@ final class Borrows {
         if (queue == null) {
             return;
         }
+        sessions.setServingBorrowers(true);
         queue.values().removeIf(borrower -> isObsolete(escrow, borrower));
         if (mayGrant && !queue.isEmpty()) {
             List<Borrower> ready = new ArrayList<>(queue.values());
@@ -74,6 +75,7 @@ final class Borrows {
                 serveScarceKey(escrow, waiting);
             }
         }
+        sessions.setServingBorrowers(false);
         if (queue.isEmpty()) {
             queues.remove(escrow.getKey());
         }

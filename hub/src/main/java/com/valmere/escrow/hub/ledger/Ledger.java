@@ -21,6 +21,7 @@ import com.valmere.escrow.replication.StateMachine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     private final int initialStoreCount;
     private final RecordFile recordFile;
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
+    private IntConsumer urgentDirectiveListener = _ -> {};
     private Shard shard;
 
     /** Creates an empty shard with sessions for stores 1 to {@code initialStoreCount}. */
@@ -65,6 +67,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     public CommandResult apply(long index, LedgerCommand command) {
         long oldCap = shard.settings.getRoamingAllowanceCap();
         CommandResult result = shard.apply(index, command);
+        shard.sessions.drainUrgentStores(urgentDirectiveListener);
         if (shard.settings.getRoamingAllowanceCap() != oldCap) {
             allowanceListener.onAllowancesReplaced();
         }
@@ -165,6 +168,11 @@ public final class Ledger implements StateMachine<CommandResult> {
     public void setAllowanceListener(AllowanceListener listener) {
         allowanceListener = listener;
         shard.accounts.setAllowanceListener(listener);
+    }
+
+    /** After each command, {@code listener} gets the stores to which it sent an answer to a borrow, or a recall for one. */
+    public void setUrgentDirectiveListener(IntConsumer listener) {
+        urgentDirectiveListener = listener;
     }
 
     public AllowanceView captureAllowances() {

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Every store's session, in store order. */
@@ -24,6 +25,11 @@ final class Sessions {
 
     /** Stores that should get a reply. Only the leader drains the set; no command reads it. */
     private final BitSet updatedStores = new BitSet();
+
+    /** Stores that got a directive for which a sale waits. No command reads the set. */
+    private final BitSet urgentStores = new BitSet();
+
+    private boolean isServingBorrowers;
 
     Sessions(LedgerClock clock) {
         this.clock = clock;
@@ -106,6 +112,21 @@ final class Sessions {
     void notifyStore(int store) {
         touchedStores.set(store);
         updatedStores.set(store);
+        if (isServingBorrowers) {
+            urgentStores.set(store);
+        }
+    }
+
+    /** While this is true, new directives are urgent. */
+    void setServingBorrowers(boolean isServing) {
+        isServingBorrowers = isServing;
+    }
+
+    void drainUrgentStores(IntConsumer consumer) {
+        if (!urgentStores.isEmpty()) {
+            urgentStores.stream().forEach(consumer);
+            urgentStores.clear();
+        }
     }
 
     /** Numbers the directives that the command left open, and ends each recovery that it settled. */

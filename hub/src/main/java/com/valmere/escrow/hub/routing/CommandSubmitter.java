@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.routing;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
+import java.util.function.Function;
 
 /**
  * The only way into this node's Raft log. Small commands enter at once. Bulk commands enter only a bounded amount at a
@@ -65,6 +67,11 @@ public final class CommandSubmitter {
         return result;
     }
 
+    /** Submits a small command for which no client waits. See {@link Replica#submitDeferrable}. */
+    public CompletableFuture<CommandResult> submitDeferrable(LedgerCommand command) {
+        return submitToLog(command, replica::submitDeferrable);
+    }
+
     /** Returns the version of the next command. */
     public int getFormatVersion() {
         return FormatVersion.choose(ledger.getFormatVersion(), replica.getGroupFormatVersion());
@@ -78,18 +85,22 @@ public final class CommandSubmitter {
     }
 
     private CompletableFuture<CommandResult> submitToLog(LedgerCommand command) {
+        return submitToLog(command, replica::submit);
+    }
+
+    private CompletableFuture<CommandResult> submitToLog(
+            LedgerCommand command, Function<ByteString, CompletableFuture<CommandResult>> log) {
         long startMs = loop.getMonotonicTimeMs();
         // Concatenated messages decode as one, which adds these fields without copying the command.
         LedgerCommand suffix = LedgerCommand.newBuilder()
                 .setFormatVersion(getFormatVersion())
                 .setTimeMs(loop.getWallTimeMs())
                 .build();
-        return replica.submit(command.toByteString().concat(suffix.toByteString()))
-                .thenApply(result -> {
-                    commitDurations.accept((loop.getMonotonicTimeMs() - startMs) / 1_000.0);
-                    scheduleNotification();
-                    return result;
-                });
+        return log.apply(command.toByteString().concat(suffix.toByteString())).thenApply(result -> {
+            commitDurations.accept((loop.getMonotonicTimeMs() - startMs) / 1_000.0);
+            scheduleNotification();
+            return result;
+        });
     }
 
     private void scheduleNotification() {

@@ -118,7 +118,9 @@ final class ReportQueue {
                 LedgerCommand.newBuilder().setMergeReport(received.report()).build();
         Futures.runAfter(
                 loop,
-                submitter.submit(command, stagedCost),
+                isBulk || isAwaited(link, received.report())
+                        ? submitter.submit(command, stagedCost)
+                        : submitter.submitDeferrable(command),
                 result -> {
                     if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
                         LOGGER.warn("Ignored a report of store {}: {}", link.store, result.getDetail());
@@ -132,6 +134,13 @@ final class ReportQueue {
                     metrics.droppedReportCounter.accept(1);
                     releaseSlot.run();
                 });
+    }
+
+    /** Returns whether a till may be waiting for the merge of {@code report}. */
+    private boolean isAwaited(StoreLink link, Report report) {
+        return report.getBorrowsCount() > 0
+                || report.getIntentsCount() > 0
+                || (report.getIsUrgent() && link.isBorrowing(loop.getMonotonicTimeMs()));
     }
 
     /** A deposed leader must not renew a lease. One read barrier rules that out for all renewals that preceded it. */

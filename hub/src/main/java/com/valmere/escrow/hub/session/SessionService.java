@@ -58,6 +58,7 @@ public final class SessionService {
         context.network().subscribe(Channel.SHARD_BULK_REPORT, this::handleReports);
         replica.addLeadershipListener(this::discardSoftState);
         submitter.addCommitListener(this::pushUpdates);
+        ledger.setUrgentDirectiveListener(this::handleUrgentDirective);
         context.loop().scheduleRepeatedly(SWEEP_INTERVAL_MS, this::sweepSessions);
         context.loop().scheduleRepeatedly(Ledger.TICK_INTERVAL_MS, this::submitTickIfNeeded);
     }
@@ -108,6 +109,14 @@ public final class SessionService {
                     context.timeouts().borrowTimeoutMs());
         }
         reportQueue.addReport(link, received);
+    }
+
+    private void handleUrgentDirective(int store) {
+        if (replica.isLeader()) {
+            getLink(store)
+                    .markBorrowing(context.loop().getMonotonicTimeMs()
+                            + context.timeouts().borrowTimeoutMs());
+        }
     }
 
     private void pushUpdates() {

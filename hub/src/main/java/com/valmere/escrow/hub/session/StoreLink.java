@@ -73,8 +73,12 @@ final class StoreLink {
         reportedPosition = Math.max(reportedPosition, report.getEndPosition());
         directoryIndex = report.getDirectoryIndex();
         if (report.getBorrowsCount() > 0) {
-            borrowDeadlineMs = nowMs + borrowTimeoutMs;
+            markBorrowing(nowMs + borrowTimeoutMs);
         }
+    }
+
+    void markBorrowing(long deadlineMs) {
+        borrowDeadlineMs = deadlineMs;
     }
 
     /** Returns whether the store has begun an epoch of which the ledger has no complete report. It applies no directive. */
@@ -96,7 +100,7 @@ final class StoreLink {
         return routeEpoch == session.getEpoch() && session.getMode() != SessionMode.SESSION_MODE_PARTITIONED;
     }
 
-    /** Returns whether a sale at the store may be waiting for a directive. */
+    /** Returns whether a sale, at this store or another, may be waiting for a directive to this store. */
     boolean isBorrowing(long nowMs) {
         return nowMs < borrowDeadlineMs;
     }

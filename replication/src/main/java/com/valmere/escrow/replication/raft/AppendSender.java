@@ -86,7 +86,7 @@ final class AppendSender {
             }
             if (lacksEntries(follower) || follower.sentQuerySequence < getQuerySequence()) {
                 sendAppend(follower);
-            } else if (settings.isCommitBroadcast() && follower.sentCommitIndex < log.getCommitIndex()) {
+            } else if (settings.isCommitBroadcast() && follower.sentCommitIndex < getCommitIndexFor(follower)) {
                 sendHeartbeat(follower);
             }
         }
@@ -121,6 +121,20 @@ final class AppendSender {
     /** Tells {@code recipient} the commit index now. */
     void sendCommitIndex(NodeId recipient) {
         sendHeartbeat(getFollower(recipient));
+    }
+
+    /**
+     * Returns the highest index that a follower may have been told to commit. The leader and one follower are a quorum, so
+     * an entry of this term that the leader has synced is committed once the follower has synced it too. The follower
+     * knows that a whole round trip before the leader's own commit index could reach it.
+     */
+    long getAnnouncedCommitIndex() {
+        long commitIndex = log.getCommitIndex();
+        LeaderState state = node.state().leaderState();
+        // Counting copies does not commit an entry of an earlier term, and a follower may accept only such entries.
+        return settings.isCommitBroadcast() && state != null && log.getEntryTerm(commitIndex) == log.getTerm()
+                ? Math.max(commitIndex, state.flushedLogIndex())
+                : commitIndex;
     }
 
     /** Returns the index after which the slowest responsive follower needs the entries. */
@@ -186,8 +200,12 @@ final class AppendSender {
         if (previousIndex < getFirstPreviousIndex()) {
             append.clearEntries();
         }
-        sendRequest(
-                follower, previousIndex, append.setFlowSequence(follower.window.trackAppend(append.getEntriesCount())));
+        long sizeBytes = 0;
+        for (int offset = 1; offset <= append.getEntriesCount(); offset++) {
+            sizeBytes += log.getEntrySizeBytes(previousIndex + offset);
+        }
+        append.setFlowSequence(follower.window.trackAppend(append.getEntriesCount(), sizeBytes));
+        sendRequest(follower, previousIndex, append);
     }
 
     private void sendHeartbeat(Follower follower) {
@@ -198,7 +216,7 @@ final class AppendSender {
     }
 
     private void sendRequest(Follower follower, long previousIndex, Append.Builder append) {
-        follower.sentCommitIndex = log.getCommitIndex();
+        follower.sentCommitIndex = getCommitIndexFor(follower);
         follower.sentQuerySequence = getQuerySequence();
         follower.nextHeartbeatTimeMs = loop.getMonotonicTimeMs() + settings.heartbeatIntervalMs();
         append.setPreviousIndex(Math.max(previousIndex, getFirstPreviousIndex()))
@@ -209,6 +227,11 @@ final class AppendSender {
                 .setQuerySequence(follower.sentQuerySequence);
         output.accept(follower.id, createEnvelope().setAppend(append));
         scheduleHeartbeats();
+    }
+
+    /** A follower uses the index only if its log matches up to the end of the append, and after it has synced that. */
+    private long getCommitIndexFor(Follower follower) {
+        return Math.clamp(follower.window.getSentIndex(), log.getCommitIndex(), getAnnouncedCommitIndex());
     }
 
     private void addEntries(Append.Builder append, long previousIndex) throws IOException {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.replication.raft;
 
 import com.valmere.escrow.replication.wire.AppendResult;
+import java.util.ArrayDeque;
 
 /**
  * The appends that are in flight to one follower. Each has a sequence number, and a response answers all appends up to
@@ -12,7 +13,12 @@ final class AppendWindow {
     /** The sequence number of a heartbeat that needs no response. */
     static final long NO_SEQUENCE = 0;
 
+    /** Bounds what a follower's catch-up puts ahead of the connection's other messages. */
+    static final long MAX_IN_FLIGHT_BYTES = 2 << 20;
+
     private final int maxAppendCount;
+    private final ArrayDeque<Long> unansweredSizes = new ArrayDeque<>();
+    private long inFlightBytes;
     private long sentIndex;
     private long sentSequence;
     private long answeredSequence;
@@ -29,11 +35,14 @@ final class AppendWindow {
     }
 
     boolean isOpen() {
-        return sentSequence - answeredSequence < (isMatching ? maxAppendCount : 1);
+        return sentSequence - answeredSequence < (isMatching ? maxAppendCount : 1)
+                && inFlightBytes < MAX_IN_FLIGHT_BYTES;
     }
 
     /** Returns the sequence number of a new append. */
-    long trackAppend(int entryCount) {
+    long trackAppend(int entryCount, long sizeBytes) {
+        unansweredSizes.add(sizeBytes);
+        inFlightBytes += sizeBytes;
         sentIndex += entryCount;
         return ++sentSequence;
     }
@@ -43,13 +52,13 @@ final class AppendWindow {
         if (sentSequence > answeredSequence) {
             return sentSequence;
         }
-        return isMatching ? NO_SEQUENCE : trackAppend(0);
+        return isMatching ? NO_SEQUENCE : trackAppend(0, 0);
     }
 
     void handleAcceptance(AppendResult result) {
         sentIndex = Math.max(sentIndex, result.getMatchIndex());
         if (result.getFlowSequence() > answeredSequence) {
-            answeredSequence = result.getFlowSequence();
+            markAnswered(result.getFlowSequence());
             isMatching = true;
             if (answeredSequence == sentSequence) {
                 // A follower may take only part of an append.
@@ -63,9 +72,16 @@ final class AppendWindow {
         if (result.getFlowSequence() != NO_SEQUENCE && result.getFlowSequence() <= answeredSequence) {
             return false;
         }
-        answeredSequence = sentSequence;
+        markAnswered(sentSequence);
         isMatching = false;
         sentIndex = Math.min(sentIndex, result.getMatchIndex());
         return true;
+    }
+
+    private void markAnswered(long sequence) {
+        answeredSequence = sequence;
+        while (unansweredSizes.size() > Math.max(0, sentSequence - sequence)) {
+            inFlightBytes -= unansweredSizes.remove();
+        }
     }
 }

@@ -166,9 +166,9 @@ public final class Consensus {
         leaderFlusher.flushNewEntries();
     }
 
-    /** Returns the current commit index, once a quorum has confirmed that this node still leads. */
+    /** Returns the highest index that any member may have applied, once a quorum has confirmed that this node leads. */
     public CompletableFuture<Long> confirmCommitIndex() {
-        long commitIndex = log.getCommitIndex();
+        long commitIndex = appendSender.getAnnouncedCommitIndex();
         CompletableFuture<?> query =
                 node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
         IoTask.runOrHalt(context.loop(), appendSender::sendDueAppends);

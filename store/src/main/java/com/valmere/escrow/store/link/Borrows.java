@@ -115,6 +115,10 @@ public final class Borrows {
         return borrows;
     }
 
+    boolean hasBorrowInFlight(int shard) {
+        return demandsByShard.get(shard - 1).values().stream().anyMatch(demand -> demand.isInFlight);
+    }
+
     void markLost(int shard) {
         demandsByShard.get(shard - 1).values().forEach(demand -> demand.isInFlight = false);
     }

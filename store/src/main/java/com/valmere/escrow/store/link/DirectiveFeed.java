@@ -37,6 +37,10 @@ final class DirectiveFeed {
         this.batchListener = batchListener;
     }
 
+    static boolean lowersExclusiveParts(Directive directive) {
+        return directive.hasRecall() || directive.hasDemotion();
+    }
+
     /** Takes the directives of a reply in the session's current epoch. */
     void addDirectives(Reply reply) {
         if (epoch != reply.getEpoch()) {
@@ -79,8 +83,7 @@ final class DirectiveFeed {
         boolean hasGrant = false;
         while (!queue.isEmpty()
                 && sizeBytes < MAX_BATCH_SIZE_BYTES
-                && !(hasGrant
-                        && (queue.getFirst().hasRecall() || queue.getFirst().hasDemotion()))) {
+                && !(hasGrant && lowersExclusiveParts(queue.getFirst()))) {
             Directive directive = queue.removeFirst();
             batch.addDirectives(directive);
             sizeBytes += directive.getSerializedSize();

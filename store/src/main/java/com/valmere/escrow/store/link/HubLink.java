@@ -354,6 +354,6 @@ public final class HubLink {
     private void handleBatch(int shard, List<Directive> batch, Result.Applied result) {
         reporter.getBorrows().handleDirectives(shard, batch);
         result.decidedIntents().forEach(decisionListener);
-        reporter.requestReport(shard);
+        reporter.acknowledgeDirectives(shard, batch);
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.link;
 
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
@@ -37,6 +38,7 @@ final class Reporter {
         final ReportWindow window;
         boolean isDue;
         boolean isBuilding;
+        boolean hasUnreportedRelease;
         long bulkMarker;
 
         /** Until this time the shard is not silent, because it has answered through the current gateway. */
@@ -93,6 +95,13 @@ final class Reporter {
     void requestReport(int shard) {
         streams.get(shard - 1).isDue = true;
         scheduleFlush();
+    }
+
+    /** Reports that {@code directives} have been applied. */
+    void acknowledgeDirectives(int shard, List<Directive> directives) {
+        streams.get(shard - 1).hasUnreportedRelease |=
+                directives.stream().anyMatch(DirectiveFeed::lowersExclusiveParts);
+        requestReport(shard);
     }
 
     /** Sends every shard a report or, where none is possible, a probe. Silent shards get one through another hub too. */
@@ -299,7 +308,9 @@ final class Reporter {
                     .setAppliedDirective(session.getAppliedDirective())
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {
-                report.addAllBorrows(borrows.takeBorrows(stream.shard));
+                report.addAllBorrows(borrows.takeBorrows(stream.shard))
+                        .setIsUrgent(stream.hasUnreportedRelease || borrows.hasBorrowInFlight(stream.shard));
+                stream.hasUnreportedRelease = false;
             }
             builder.addReport(report);
             stream.isDue = false;
