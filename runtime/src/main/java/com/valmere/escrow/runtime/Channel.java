@@ -34,6 +34,8 @@ public enum Channel {
     SHARD_REPLY(21, Scope.HUBS, false),
     /** A shard leader's announcement of itself to every hub node. */
     SHARD_LEADER(22, Scope.HUBS, false),
+    /** The node that leads each store, from a shard's leader to its group. */
+    STORE_LEADERS(110, Scope.GROUP, false),
     /** Ledger commands and queries, between hub nodes. */
     LEDGER(8, Scope.HUBS, false),
     /** Event log blocks, from a store to a hub and between hubs. */

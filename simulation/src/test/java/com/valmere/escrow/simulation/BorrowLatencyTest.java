@@ -81,10 +81,20 @@ class BorrowLatencyTest {
         long localRecallMs = measureSales("recall, local leader", localStore, () -> prepareRecallSale(localStore));
         long remoteRecallMs = measureSales("recall, remote leader", remoteStore, () -> prepareRecallSale(remoteStore));
 
-        assertThat(localPoolMs).isBetween(33L, 55L);
-        assertThat(remotePoolMs).isBetween(45L, 80L);
-        assertThat(localRecallMs).isBetween(65L, 105L);
-        assertThat(remoteRecallMs).isBetween(90L, 155L);
+        assertThat(localPoolMs).isBetween(33L, 40L);
+        assertThat(remotePoolMs).isBetween(45L, 55L);
+        assertThat(localRecallMs).isBetween(65L, 80L);
+        assertThat(remoteRecallMs).isBetween(90L, 100L);
+    }
+
+    @Test
+    void aBorrowWithARecallSurvivesTheLossOfBothStoresGateway() {
+        int hub = findLeader(HUB_NODES).replica() % SimulatedCluster.HUB_COUNT + 1;
+        Map<String, ?> sale = prepareRecallSale(hub);
+        simulator.runFor(1_000);
+        simulator.getNetwork().isolate(NodeId.ofHub(hub, 1)::equals);
+
+        assertThat(measureSale(findLeader(ApiClient.getStoreNodes(hub)), sale)).isLessThan(450);
     }
 
     private Replica.Factory createRecordingFactory(NodeContext context) {

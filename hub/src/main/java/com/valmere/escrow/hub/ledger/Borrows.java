@@ -211,6 +211,8 @@ final class Borrows {
     }
 
     private void removeBorrower(Borrower borrower) {
+        // The answer may have joined a directive that the merge opened, which was not urgent.
+        sessions.notifyStore(borrower.getStore());
         queues.get(borrower.getKey()).remove(borrower.getStore());
     }
 

@@ -164,8 +164,16 @@ final class ReplySender {
     private int getSendableBytes(StoreLink link, SessionView session) {
         boolean hasUnsentDirectives = session.getLastDirective() > link.window.getSentDirective();
         return hasUnsentDirectives && link.acceptsDirectives(session)
-                ? Math.max(0, windowSizeBytes - link.window.getUnappliedSizeBytes())
+                ? Math.max(0, getWindowSizeBytes(link) - link.window.getUnappliedSizeBytes())
                 : 0;
+    }
+
+    /** A grant is applied after the directives before it, so those get a larger share of the store's link. */
+    private int getWindowSizeBytes(StoreLink link) {
+        boolean isUrgent = link.isBorrowing(context.loop().getMonotonicTimeMs());
+        return isUrgent && link.acceptsBulkReplies() && isWithinLimits()
+                ? Math.max(windowSizeBytes, STORE_WINDOW_SIZE_BYTES / 2)
+                : windowSizeBytes;
     }
 
     private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes) {

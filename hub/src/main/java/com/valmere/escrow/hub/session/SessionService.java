@@ -40,6 +40,7 @@ public final class SessionService {
     private final ReplySender replySender;
     private final ReportQueue reportQueue;
     private final SessionTimers timers;
+    private final DirectiveRelay relay;
     private final Int2ObjectOpenHashMap<StoreLink> links = new Int2ObjectOpenHashMap<>();
     private long lastSweepAtMs;
     private boolean hasSubmittedTick;
@@ -52,6 +53,7 @@ public final class SessionService {
         SessionMetrics metrics = new SessionMetrics(context.metrics());
         this.replySender = new ReplySender(context, ledger, metrics);
         this.reportQueue = new ReportQueue(context.loop(), ledger, replica, submitter, replySender, metrics);
+        this.relay = new DirectiveRelay(context, ledger);
         this.timers = new SessionTimers(context, submitter, metrics);
 
         context.network().subscribe(Channel.SHARD_REPORT, this::handleReports);
@@ -61,6 +63,7 @@ public final class SessionService {
         ledger.setUrgentDirectiveListener(this::handleUrgentDirective);
         context.loop().scheduleRepeatedly(SWEEP_INTERVAL_MS, this::sweepSessions);
         context.loop().scheduleRepeatedly(Ledger.TICK_INTERVAL_MS, this::submitTickIfNeeded);
+        context.loop().scheduleRepeatedly(DirectiveRelay.ANNOUNCEMENT_INTERVAL_MS, this::announceStoreLeaders);
     }
 
     /** Returns what this leader has heard from each store, in store order. */
@@ -113,9 +116,22 @@ public final class SessionService {
 
     private void handleUrgentDirective(int store) {
         if (replica.isLeader()) {
-            getLink(store)
-                    .markBorrowing(context.loop().getMonotonicTimeMs()
-                            + context.timeouts().borrowTimeoutMs());
+            StoreLink link = getLink(store);
+            link.markBorrowing(
+                    context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs());
+            Route route = link.getRoute();
+            if (route != null && route.gateway().replica() == context.id().replica()) {
+                return;
+            }
+        }
+        if (replica.isReady()) {
+            relay.relayDirectives(store);
+        }
+    }
+
+    private void announceStoreLeaders() {
+        if (replica.isLeader()) {
+            relay.announceStoreLeaders(links.values());
         }
     }
 

@@ -52,12 +52,13 @@ final class StoreLink {
 
     /**
      * Records a report that is not from a fenced epoch. Pushed directives follow its route from now on, unless it is a
-     * probe: a store also probes gateways that it does not use, and a change of route repeats the directives in flight.
+     * probe or a hedge: those also take other gateways, and a change of route repeats the directives in flight.
      */
     void recordContact(ReceivedReport received, long nowMs, long borrowTimeoutMs) {
         Report report = received.report();
         boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
-        if (route == null || (!isProbe && !received.route().equals(route))) {
+        if (route == null
+                || (!isProbe && !report.getIsHedge() && !received.route().equals(route))) {
             route = received.route();
             window.rewind(nowMs);
         }

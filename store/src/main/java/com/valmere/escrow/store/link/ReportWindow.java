@@ -3,6 +3,7 @@ package com.valmere.escrow.store.link;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * The reports in flight to one shard. Each starts where the previous one ended, without waiting for its reply. A reply
@@ -28,7 +29,11 @@ final class ReportWindow {
     private static final int MIN_BYTES_PER_MS = 125;
 
     /** @param weight the share of {@link #MAX_REPORTS_IN_FLIGHT} that the report takes */
-    private record SentReport(long sendTimeMs, long endPosition, int sizeBytes, int weight) {}
+    private record SentReport(Report report, int weight) {
+        long sendTimeMs() {
+            return report.getSendTimeMs();
+        }
+    }
 
     private final ArrayDeque<SentReport> unanswered = new ArrayDeque<>();
     private long nextStartPosition;
@@ -79,7 +84,7 @@ final class ReportWindow {
     long getBytesInFlight() {
         long sizeBytes = 0;
         for (SentReport report : unanswered) {
-            sizeBytes += report.sizeBytes();
+            sizeBytes += report.report().getSerializedSize();
         }
         return sizeBytes;
     }
@@ -90,9 +95,16 @@ final class ReportWindow {
         if (unanswered.size() == MAX_TRACKED_COUNT) {
             unanswered.removeFirst();
         }
-        unanswered.addLast(new SentReport(
-                report.getSendTimeMs(), report.getEndPosition(), report.getSerializedSize(), isProbe ? 0 : weight));
+        unanswered.addLast(new SentReport(report, isProbe ? 0 : weight));
         nextStartPosition = report.getEndPosition();
+    }
+
+    /** Returns them in sending order, without probes. */
+    List<Report> listUnansweredReports() {
+        return unanswered.stream()
+                .filter(sent -> sent.weight() > 0)
+                .map(SentReport::report)
+                .toList();
     }
 
     /** Matches a reply by its send time, which also keeps a reply to an earlier process from renewing the lease. */
@@ -110,7 +122,7 @@ final class ReportWindow {
         while (answered.sendTimeMs() != reply.getRenewalTimeMs()) {
             answered = unanswered.removeFirst();
         }
-        if (reply.getCursor() >= answered.endPosition()) {
+        if (reply.getCursor() >= answered.report().getEndPosition()) {
             return Acknowledgement.ACCEPTED;
         }
         unanswered.clear();

@@ -57,6 +57,7 @@ final class Reporter {
     private final ReportSettings settings;
     private final AllowanceDirectory directory;
     private final Borrows borrows;
+    private final ReportHedger hedger;
     private final BacklogSummarizer summarizer;
     private final List<Stream> streams;
     private final long initialPosition;
@@ -72,6 +73,7 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
+        this.hedger = new ReportHedger(context, committer, gateways);
         this.summarizer = resources.summarizer();
         this.initialPosition = state.getLog().getPosition();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
@@ -124,6 +126,9 @@ final class Reporter {
         } else if (!gateways.isAtHome() && tickCount % TICKS_PER_HOME_PROBE == 0) {
             sendProbes(gateways.beginHomeProbe(), streams);
         }
+        if (state.getMode() == Mode.CONNECTED) {
+            hedger.maintainConnections();
+        }
         tickCount++;
     }
 
@@ -131,7 +136,7 @@ final class Reporter {
         Stream stream = streams.get(reply.getShard() - 1);
         boolean wasSilent = isSilent(stream.shard);
         // A new gateway restarts the upload of the history, so the store returns home only after its recovery.
-        if (wasSilent || state.getMode() == Mode.CONNECTED) {
+        if (reply.hasRenewalTimeMs() && (wasSilent || state.getMode() == Mode.CONNECTED)) {
             gateways.handleReply(gateway, stream.shard, wasSilent);
         }
         if (reply.getBulkMarker() != 0) {
@@ -369,6 +374,7 @@ final class Reporter {
             Report report =
                     builder.setSendTimeMs(context.loop().getMonotonicTimeMs()).build();
             getWindow(report.getShard()).trackReport(report);
+            hedger.watchReport(report, getWindow(report.getShard()));
             message.addReports(report);
             if (report.getSerializedSize() > MAX_BATCHED_REPORT_SIZE_BYTES) {
                 context.network().send(gateway, Channel.SESSION, message.build().toByteString());
