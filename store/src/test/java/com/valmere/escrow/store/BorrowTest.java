@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,32 @@ class BorrowTest {
         assertThat(store.await(waiting).status()).isEqualTo(201);
         assertThat(store.await(waiting).headers()).containsKey("Borrow-Wait-Ms");
         assertThat(store.getSlice("milk")).isZero();
+    }
+
+    @Test
+    void aSaleThatBorrowsTakesOneCommit() {
+        // The first sale creates files, which takes fsyncs too.
+        store.sellItem("milk", 2);
+        store.simulator.runFor(1_000);
+        SimulatedDisk disk = store.getHost(store.getLeader()).getDisk();
+        long syncCount = disk.getSyncCount();
+
+        CompletableFuture<HttpResponse> waiting = store.sendSale("milk", 5);
+        waitForBorrow(1);
+        store.hubs.pushGrant(milk, 5);
+
+        assertThat(store.await(waiting).status()).isEqualTo(201);
+        assertThat(disk.getSyncCount() - syncCount).isEqualTo(1);
+    }
+
+    @Test
+    void aReplayedSaleDoesNotBorrow() {
+        Map<String, Object> sale = store.createBody(createBasket("milk", 2));
+        store.post("/v1/sales", sale);
+
+        assertThat(store.post("/v1/sales", sale).isReplayed()).isTrue();
+        store.simulator.runFor(1_000);
+        assertThat(shard.borrows).isEmpty();
     }
 
     @Test

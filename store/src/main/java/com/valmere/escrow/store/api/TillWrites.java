@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.Skus;
@@ -16,6 +17,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
+import com.valmere.escrow.store.state.ShortagePreview;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -112,6 +114,11 @@ final class TillWrites {
         }
         Attempt attempt = state.isUpgraded() ? parsed : convertToVersion1(parsed);
         metrics.getBasketSample().sampleAttempt(attempt, state.getSlices());
+        Result.NeedsBorrow shortage =
+                ShortagePreview.findShortage(state, context.id().group(), attempt);
+        if (shortage != null && link.getMode() != Mode.PARTITIONED) {
+            return awaitBorrow(attempt, shortage, deadlineMs);
+        }
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));
     }
 

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.state.StoreState;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,6 +44,14 @@ public final class Borrows {
         long sendTimeMs;
         /** What the last denial said that the store could obtain. */
         long obtainable = Limits.MAX_BALANCE;
+
+        void addCoveredWaiters(long exclusive, Set<Waiter> covered) {
+            needs.forEach((waiter, need) -> {
+                if (need.quantity() <= exclusive) {
+                    covered.add(waiter);
+                }
+            });
+        }
     }
 
     private final NodeContext context;
@@ -131,6 +140,28 @@ public final class Borrows {
         waiters.forEach(Waiter::retryAttempt);
     }
 
+    /** Retries the sales that the submitted {@code directives} will cover, without waiting for their commit. */
+    void anticipateGrants(int shard, List<Directive> directives) {
+        Long2ObjectLinkedOpenHashMap<Demand> demands = demandsByShard.get(shard - 1);
+        if (demands.isEmpty()) {
+            return;
+        }
+        Long2LongLinkedOpenHashMap increases = new Long2LongLinkedOpenHashMap();
+        for (Directive directive : directives) {
+            KeyQuantities grant = getExclusiveIncreases(directive);
+            for (int i = 0; i < grant.getKeysCount(); i++) {
+                if (demands.containsKey(grant.getKeys(i))) {
+                    increases.addTo(grant.getKeys(i), grant.getQuantities(i));
+                }
+            }
+        }
+        Set<Waiter> covered = new LinkedHashSet<>();
+        for (long key : increases.keySet()) {
+            demands.get(key).addCoveredWaiters(state.getSlices().getExclusive(key) + increases.get(key), covered);
+        }
+        covered.forEach(Waiter::retryAttempt);
+    }
+
     /** Retries the sales for which the applied {@code directives} have changed something. */
     void handleDirectives(int shard, List<Directive> directives) {
         if (demandsByShard.get(shard - 1).isEmpty()) {
@@ -138,8 +169,7 @@ public final class Borrows {
         }
         Set<Waiter> affected = new LinkedHashSet<>();
         for (Directive directive : directives) {
-            directive.getGrant().getKeysList().forEach(key -> handleGrant(key, affected));
-            directive.getPromotion().getKeysList().forEach(key -> handleGrant(key, affected));
+            getExclusiveIncreases(directive).getKeysList().forEach(key -> handleGrant(key, affected));
             // A shard of version 1 gives no cause.
             ShortageCause cause = directive.getCause() == ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED
                     ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
@@ -164,11 +194,11 @@ public final class Borrows {
         if (slice >= demand.prefetchQuantity) {
             demand.prefetchQuantity = 0;
         }
-        demand.needs.forEach((waiter, need) -> {
-            if (need.quantity() <= slice) {
-                affected.add(waiter);
-            }
-        });
+        demand.addCoveredWaiters(slice, affected);
+    }
+
+    private static KeyQuantities getExclusiveIncreases(Directive directive) {
+        return directive.hasPromotion() ? directive.getPromotion() : directive.getGrant();
     }
 
     private void handleDenial(long key, long obtainable, ShortageCause cause, Set<Waiter> affected) {

@@ -9,6 +9,7 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Commits one shard's directives in order, a batch at a time. Whatever it drops, the shard sends again. */
 final class DirectiveFeed {
@@ -18,6 +19,7 @@ final class DirectiveFeed {
     private final int shard;
     private final Session session;
     private final Committer committer;
+    private final Consumer<List<Directive>> submissionListener;
     private final BiConsumer<List<Directive>, Result.Applied> batchListener;
     private final ArrayDeque<Directive> queue = new ArrayDeque<>();
     private long queueSizeBytes;
@@ -25,15 +27,20 @@ final class DirectiveFeed {
     private long lastNumber;
     private boolean isCommitting;
 
-    /** @param batchListener runs after each batch is applied, and before the next one is submitted */
+    /**
+     * @param submissionListener runs after each batch is submitted, so that its own commands share the batch's commit
+     * @param batchListener runs after each batch is applied, and before the next one is submitted
+     */
     DirectiveFeed(
             int shard,
             Session session,
             Committer committer,
+            Consumer<List<Directive>> submissionListener,
             BiConsumer<List<Directive>, Result.Applied> batchListener) {
         this.shard = shard;
         this.session = session;
         this.committer = committer;
+        this.submissionListener = submissionListener;
         this.batchListener = batchListener;
     }
 
@@ -73,6 +80,9 @@ final class DirectiveFeed {
                 clearQueue();
             }
         });
+        if (isCommitting) {
+            submissionListener.accept(batch.getDirectivesList());
+        }
     }
 
     /** Ends the batch where exclusive parts fall after a rise, so that the waiting sales are retried in between. */

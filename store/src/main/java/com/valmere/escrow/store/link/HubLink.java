@@ -57,8 +57,12 @@ public final class HubLink {
         ShardLink(int shard) {
             this.shard = shard;
             this.session = state.getSession(shard);
-            this.directives =
-                    new DirectiveFeed(shard, session, committer, (batch, result) -> handleBatch(shard, batch, result));
+            this.directives = new DirectiveFeed(
+                    shard,
+                    session,
+                    committer,
+                    batch -> getBorrows().anticipateGrants(shard, batch),
+                    (batch, result) -> handleBatch(shard, batch, result));
         }
     }
 

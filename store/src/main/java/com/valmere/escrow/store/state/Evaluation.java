@@ -69,6 +69,16 @@ final class Evaluation {
         };
     }
 
+    /** Returns the result of {@link #applyAttempt} if that would be a borrow, and otherwise null. Changes nothing. */
+    Result.@Nullable NeedsBorrow findShortage(Coverage coverage) {
+        Long2LongMap debits = coverage.getBorrowableDebits();
+        boolean needsBorrow = !debits.isEmpty()
+                && findEarlierResult() == null
+                && state.getLog().canAddTill(identity.till())
+                && checkPreconditions(RequestCodec.decodeOperation(request)) == null;
+        return needsBorrow ? new Result.NeedsBorrow(debits) : null;
+    }
+
     /** An outcome that is still retained wins over the expiry watermark: it may have arrived out of order. */
     private @Nullable Result findEarlierResult() {
         LogRecord record = state.getLog().findOutcome(identity);
