@@ -1,5 +1,7 @@
 package com.valmere.escrow.directory;
 
+import com.valmere.escrow.directory.wire.PageRequest;
+
 /**
  * How much of one shard's directory a node has: everything up to {@code ledgerIndex}, and of the next segment the keys
  * up to {@code afterKey}.
@@ -11,8 +13,8 @@ package com.valmere.escrow.directory;
  * @param isFull whether the unfinished segment is a full one; only pages of the same kind can continue it
  * @param pendingIndex the index that finishing it reaches: the least of its pages'
  */
-record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex) {
-    static Cursor ofIndex(long ledgerIndex) {
+public record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex) {
+    public static Cursor ofIndex(long ledgerIndex) {
         return new Cursor(ledgerIndex, 0, false, Long.MAX_VALUE);
     }
 
@@ -29,6 +31,20 @@ record Cursor(long ledgerIndex, long afterKey, boolean isFull, long pendingIndex
                 && Long.compareUnsigned(page.getAfterKey(), afterKey) <= 0
                 && Long.compareUnsigned(afterKey, page.getLastKey()) < 0
                 && (afterKey == 0 || isFull == (page.getFromIndex() == 0));
+    }
+
+    public PageRequest.ShardCursor.Builder toShardCursor(int shard) {
+        return PageRequest.ShardCursor.newBuilder()
+                .setShard(shard)
+                .setLedgerIndex(ledgerIndex)
+                .setAfterKey(afterKey)
+                .setIsFull(isFull);
+    }
+
+    /** Returns the cursor of a reader that has received {@code page}, whether or not it needed it. */
+    public Cursor skipPage(Page page) {
+        Cursor start = isRestartedBy(page) ? ofIndex(ledgerIndex) : this;
+        return start.isContinuedBy(page) ? start.advance(page) : this;
     }
 
     Cursor advance(Page page) {

@@ -36,7 +36,7 @@ public final class Page {
         return new Page(ByteString.copyFrom(frame.flip()), body);
     }
 
-    static Page parse(ByteString frame) throws InvalidProtocolBufferException {
+    public static Page parse(ByteString frame) throws InvalidProtocolBufferException {
         if (frame.size() < HEADER_SIZE_BYTES || frame.size() > HEADER_SIZE_BYTES + MAX_BODY_SIZE_BYTES) {
             throw new InvalidProtocolBufferException("a directory page cannot have " + frame.size() + " bytes");
         }

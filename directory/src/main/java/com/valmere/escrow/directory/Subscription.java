@@ -26,7 +26,7 @@ public final class Subscription {
     public static final long RETRY_INTERVAL_MS = 2_000;
 
     /** How long a store lets changes accumulate at its gateway, which bounds its nodes' wake-ups and writes. */
-    private static final long STORE_LINK_PAUSE_MS = 1_000;
+    public static final long STORE_LINK_PAUSE_MS = 1_000;
 
     /** {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives. */
     public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
@@ -108,12 +108,7 @@ public final class Subscription {
         PageRequest.Builder request = PageRequest.newBuilder()
                 .setIsLongPoll(server.equals(sources.get().primary()));
         for (int shard = firstShard; shard <= lastShard; shard++) {
-            Cursor cursor = replica.getShard(shard).getCursor();
-            request.addCursorsBuilder()
-                    .setShard(shard)
-                    .setLedgerIndex(cursor.ledgerIndex())
-                    .setAfterKey(cursor.afterKey())
-                    .setIsFull(cursor.isFull());
+            request.addCursors(replica.getShard(shard).getCursor().toShardCursor(shard));
         }
         context.network()
                 .send(

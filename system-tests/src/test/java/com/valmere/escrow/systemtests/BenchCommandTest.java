@@ -2,15 +2,18 @@ package com.valmere.escrow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
+import com.valmere.escrow.systemtests.harness.StartsChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,29 @@ class BenchCommandTest {
     }
 
     @Test
+    @StartsChain
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    void emulatedStoresOfTwoDriversPassTheAuditAfterALeaderIsKilled() throws IOException {
+        try (ProcessChain chain = ProcessChain.startTemporaryHubs(directory, 1, 1)) {
+            String command =
+                    "bench hub --seed 5 --stores 12 --load-divisor 2 --items 400 --accounts 200 --backlog 20000"
+                            + " --warmup-s 0 --duration-s 1 --fetch-import --kill-after-s 0.3 --drivers 2 --dir "
+                            + chain.getDirectory().root() + " --driver ";
+            CompletableFuture<CommandResult> secondDriver = CompletableFuture.supplyAsync(
+                    () -> CommandResult.runEscrow((Object[]) (command + 2).split(" ", -1)), Thread::startVirtualThread);
+            Map<String, String> figures =
+                    parseFigures(CommandResult.runEscrow((Object[]) (command + 1).split(" ", -1)));
+
+            assertThat(figures).containsKeys("storm1_balances_ms", "storm1_history_ms", "storm1_expired_sessions");
+            assertThat(Long.parseLong(figures.get("checked_operations"))).isGreaterThan(10_000);
+            assertThat(Long.parseLong(figures.get("import_allowance_bytes"))).isPositive();
+            assertThat(Double.parseDouble(figures.get("hub_cores"))).isPositive();
+            assertThat(parseFigures(secondDriver.join()))
+                    .containsEntry("checked_operations", figures.get("checked_operations"));
+        }
+    }
+
+    @Test
     void invalidOptionIsAUsageError() {
         assertThat(CommandResult.runEscrow("bench", "peak", "--rate", "0").requireFailure(2))
                 .contains("--rate");
@@ -74,8 +100,12 @@ class BenchCommandTest {
     private static Map<String, String> runBench(TestChain chain, String options, Path... paths) {
         Object[] arguments = Stream.concat(Arrays.stream(("bench " + options).split(" ", -1)), Arrays.stream(paths))
                 .toArray();
+        return parseFigures(chain.runCommand(arguments));
+    }
+
+    private static Map<String, String> parseFigures(CommandResult result) {
         Map<String, String> figures = Arrays.stream(
-                        chain.runCommand(arguments).requireSuccess().strip().split(" ", -1))
+                        result.requireSuccess().strip().split(" ", -1))
                 .map(pair -> pair.split("=", 2))
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
         assertThat(figures).containsEntry("errors", "0");

@@ -29,8 +29,8 @@ final class Assortment {
     private final double rootRange;
 
     /** Items are numbered from 0 to {@code itemCount - 1}. Assortments shrink with a catalog below 60,000 items. */
-    Assortment(int store, int itemCount) {
-        int maxSize = Math.min(MAX_SIZE, itemCount);
+    Assortment(int store, int itemCount, int sizeDivisor) {
+        int maxSize = Math.min(Math.ceilDiv(MAX_SIZE, sizeDivisor), itemCount);
         double sizeInFullCatalog = MIN_SIZE + (MAX_SIZE - MIN_SIZE) * StoreSizes.getQuantile(store);
         this.store = store;
         this.size = (int) Math.ceil(sizeInFullCatalog * maxSize / MAX_SIZE);

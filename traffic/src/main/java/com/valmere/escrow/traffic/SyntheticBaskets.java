@@ -34,10 +34,17 @@ public final class SyntheticBaskets implements BasketModel {
     /** Slow sellers and items that no store carries still get this many lines' worth, and two for each store. */
     private static final int MIN_STOCK_LINE_COUNT = 100;
 
+    private final int assortmentDivisor;
     private final int stapleIndex;
     private final List<Product> products;
 
     public SyntheticBaskets(StoreSizes stores, int itemCount) {
+        this(stores, itemCount, 1);
+    }
+
+    /** @param assortmentDivisor divides the number of items that each store carries */
+    public SyntheticBaskets(StoreSizes stores, int itemCount, int assortmentDivisor) {
+        this.assortmentDivisor = assortmentDivisor;
         if (itemCount < MIN_ITEM_COUNT) {
             throw new IllegalArgumentException("itemCount must be at least " + MIN_ITEM_COUNT + ", got: " + itemCount);
         }
@@ -60,7 +67,7 @@ public final class SyntheticBaskets implements BasketModel {
 
     @Override
     public Source createSource(int store, SplittableRandom random) {
-        Assortment assortment = new Assortment(store, stapleIndex);
+        Assortment assortment = new Assortment(store, stapleIndex, assortmentDivisor);
         return elapsedMs -> {
             double size = StrictMath.exp(random.nextGaussian(LOG_MEDIAN_LINE_COUNT, LOG_LINE_COUNT_DEVIATION));
             int lineCount = Math.clamp(Math.round(size), 1, MAX_LINE_COUNT);
@@ -87,7 +94,7 @@ public final class SyntheticBaskets implements BasketModel {
     }
 
     private void forEachExpectedLineCount(int store, SalesPlan plan, DemandConsumer consumer) {
-        new Assortment(store, stapleIndex)
+        new Assortment(store, stapleIndex, assortmentDivisor)
                 .forEachExpectedLineCount(
                         plan.saleCount() * (MEAN_LINE_COUNT - STAPLE_BASKET_SHARE),
                         plan.duration().toMillis(),

@@ -91,12 +91,25 @@ public final class ProcessChain implements Chain {
     /** Starts a local cluster with wide-area delays under {@code parentDirectory}. Closing the chain removes it. */
     public static ProcessChain startTemporary(Path parentDirectory, int storeCount, int shardCount, int threadCount)
             throws IOException {
+        return startTemporary(parentDirectory, storeCount, shardCount, threadCount, true);
+    }
+
+    private static ProcessChain startTemporary(
+            Path parentDirectory, int storeCount, int shardCount, int threadCount, boolean startsStores)
+            throws IOException {
         TemporaryCluster cluster = new TemporaryCluster(
                 parentDirectory,
                 new ChainSettings(shardCount, storeCount, Timeouts.DEFAULT, null, null),
                 basePort -> new LocalNetwork(basePort, STORE_TO_HUB_RTT_MS, HUB_TO_HUB_RTT_MS, false));
         try {
-            cluster.getCluster().startAll();
+            if (startsStores) {
+                cluster.getCluster().startAll();
+            } else {
+                List<NodePlacement> hubNodes =
+                        cluster.getCluster().getDirectory().readDeployment().getNodes(NodeId.Role.HUB);
+                cluster.getCluster()
+                        .startNodes(hubNodes.stream().map(NodePlacement::id).toList());
+            }
             ProcessChain chain =
                     new ProcessChain(cluster.getCluster().getDirectory().root(), threadCount);
             chain.temporaryCluster = cluster;
@@ -105,6 +118,12 @@ public final class ProcessChain implements Chain {
             cluster.close();
             throw e;
         }
+    }
+
+    /** Starts only the hubs of such a cluster, which has one store for each shard. */
+    public static ProcessChain startTemporaryHubs(Path parentDirectory, int shardCount, int threadCount)
+            throws IOException {
+        return startTemporary(parentDirectory, shardCount, shardCount, threadCount, false);
     }
 
     /** Makes {@link #setCut} run {@code commands}. */

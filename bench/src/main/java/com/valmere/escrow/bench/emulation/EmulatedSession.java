@@ -1,41 +1,57 @@
 package com.valmere.escrow.bench.emulation;
 
-import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
-import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.link.ReportSettings;
-import java.util.ArrayDeque;
+import com.valmere.escrow.store.link.ReportWindow;
+import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An emulated store's end of one session. It has one report in flight, which takes one position, and sends it again
- * when the answer to a later probe shows it lost. Confined to the store's event loop.
+ * An emulated store's end of one session. Like a real store, it holds a lease, has several reports in flight, and stages
+ * a backlog before it begins a new epoch. Confined to the store's event loop.
  */
 final class EmulatedSession {
-    private final int store;
+    private static final long NOT_STAGING = -1;
+    private static final int MAX_UNSTAGED_EVENT_COUNT = ReportSettings.DEFAULT.maxUnstagedEventCount();
+
+    private record OpenBorrow(Borrow request, long startTimeMs, boolean isInRecovery) {}
+
+    private final NodeContext context;
     private final int shard;
-    private final ArrayDeque<KeySums> backlogParts = new ArrayDeque<>();
-    private final List<Borrow> borrows = new ArrayList<>();
-    private KeySumsBuilder sums = new KeySumsBuilder();
+    private final Observations observations;
+    private final ReportWindow window = new ReportWindow(0);
+    private final UnmergedSums sums = new UnmergedSums();
+    private final Long2ObjectMap<OpenBorrow> openBorrowByKey = new Long2ObjectOpenHashMap<>();
+    private final List<Borrow> unsentBorrows = new ArrayList<>();
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     private long epoch;
-    private long cursor;
     private long appliedDirective;
     private int catalogSize;
-    private @Nullable Report unmergedReport;
-    private boolean isLost;
+    private long bulkMarker;
+    private long renewalTimeMs;
+    private long stagingTarget = NOT_STAGING;
+    private long ledgerIndex;
     private boolean isDue;
 
-    EmulatedSession(int store, int shard) {
-        this.store = store;
+    EmulatedSession(NodeContext context, int shard, Observations observations) {
+        this.context = context;
         this.shard = shard;
+        this.observations = observations;
+    }
+
+    int getShard() {
+        return shard;
     }
 
     boolean isLive() {
@@ -46,71 +62,106 @@ final class EmulatedSession {
         return mode == SessionMode.SESSION_MODE_CONNECTED;
     }
 
-    KeySumsBuilder getSums() {
-        if (sums.getKeyCount() >= ReportSettings.DEFAULT.maxKeyCount()) {
-            finishBacklogPart();
-        }
+    long getMergedPosition() {
+        return window.getMergedPosition();
+    }
+
+    long getLedgerIndex() {
+        return ledgerIndex;
+    }
+
+    UnmergedSums getSums() {
         return sums;
     }
 
-    /** Makes the sums so far a partial report. */
-    void finishBacklogPart() {
-        backlogParts.add(takeSums());
+    void requestBorrow(long key, long quantity) {
+        if (!openBorrowByKey.containsKey(key)) {
+            Borrow request =
+                    Borrow.newBuilder().setKey(key).setQuantity(quantity).build();
+            openBorrowByKey.put(key, new OpenBorrow(request, getTimeMs(), !isConnected()));
+            unsentBorrows.add(request);
+            isDue = true;
+        }
     }
 
-    void addBorrow(long key, long quantity) {
-        borrows.add(Borrow.newBuilder().setKey(key).setQuantity(quantity).build());
+    void finishBorrow(long key) {
+        OpenBorrow borrow = openBorrowByKey.remove(key);
+        if (borrow != null) {
+            (borrow.isInRecovery() ? observations.recoveryBorrowTimesMs() : observations.borrowTimesMs())
+                    .recordValue(getTimeMs() - borrow.startTimeMs());
+        }
+    }
+
+    void checkLease() {
+        long ageMs = getTimeMs() - renewalTimeMs;
+        if (isConnected()) {
+            observations.leaseAgesMs().recordValue(ageMs);
+        }
+        if (isLive() && ageMs >= context.timeouts().leaseMs()) {
+            loseLease();
+        }
     }
 
     void enterPartitionedMode() {
         mode = SessionMode.SESSION_MODE_PARTITIONED;
+        stagingTarget = NOT_STAGING;
+        isDue = false;
+        openBorrowByKey.clear();
+        unsentBorrows.clear();
     }
 
-    /** Returns whether {@link #createReport} should not wait for the next report interval. */
-    boolean isDue() {
-        return isLost || (isDue && unmergedReport == null);
+    /** Returns the report that is due, if any. At a tick, it returns a probe if no report is possible. */
+    Report.@Nullable Builder takeReport(long position, boolean isTick) {
+        isDue |= isTick && isLive();
+        if (!isDue || !window.isOpen()) {
+            return isTick ? createProbe() : null;
+        }
+        Report.Builder report =
+                createProbe().setAppliedDirective(appliedDirective).setCatalogSize(catalogSize);
+        sums.closeRange(position);
+        sums.fillReport(report);
+        isDue = isLive() && report.getEndPosition() < position;
+        if (isLive() && !isDue) {
+            report.setIsPartial(false).addAllBorrows(unsentBorrows);
+            unsentBorrows.clear();
+        }
+        return report;
     }
 
-    /** Returns the next report, the lost one, or a probe. */
-    Report createReport(long nowMs) {
-        Report.Builder report;
-        if (unmergedReport == null) {
-            report = createNextReport();
-        } else if (isLost) {
-            report = unmergedReport.toBuilder();
-        } else {
-            return createEmptyReport(cursor + 1)
-                    .setIsPartial(true)
-                    .setEpoch(epoch)
-                    .setSendTimeMs(nowMs)
-                    .build();
-        }
-        if (!isLive() && !report.getIsPartial()) {
-            mode = SessionMode.SESSION_MODE_RECOVERY;
-            epoch++;
-        }
-        isLost = false;
-        unmergedReport = report.setEpoch(epoch)
-                .setAppliedDirective(appliedDirective)
-                .setCatalogSize(catalogSize)
-                .setSendTimeMs(nowMs)
-                .build();
-        return unmergedReport;
+    void trackReport(Report report) {
+        window.trackReport(report);
     }
 
-    void handleReply(Reply reply, Consumer<Directive> directiveConsumer) {
-        if (unmergedReport != null && reply.getCursor() > cursor) {
-            cursor = reply.getCursor();
-            isDue |= unmergedReport.getIsPartial();
-            isLost = false;
-            unmergedReport = null;
-        } else if (unmergedReport != null && reply.hasRenewalTimeMs()) {
-            isLost |= reply.getRenewalTimeMs() > unmergedReport.getSendTimeMs();
+    void handleReply(Reply reply, long position, Consumer<Directive> directiveConsumer) {
+        Acknowledgement acknowledgement = window.handleReply(reply);
+        sums.discardRanges(window.getMergedPosition());
+        ledgerIndex = Math.max(ledgerIndex, reply.getLedgerIndex());
+        if (reply.getBulkMarker() != 0) {
+            bulkMarker = reply.getBulkMarker();
         }
-        if (!isLive() || reply.getEpoch() != epoch) {
+        if (acknowledgement == Acknowledgement.REWOUND && isLive()) {
+            unsentBorrows.clear();
+            openBorrowByKey.values().forEach(borrow -> unsentBorrows.add(borrow.request()));
+            isDue = true;
+        }
+        if (acknowledgement != Acknowledgement.NONE && (!isLive() || reply.getEpoch() == epoch)) {
+            renewalTimeMs = Math.max(renewalTimeMs, reply.getRenewalTimeMs());
+        }
+        if (!isLive() && acknowledgement != Acknowledgement.NONE) {
+            reconnectSession(reply, position);
+        } else if (isLive() && reply.getEpoch() == epoch) {
+            applyReply(reply, directiveConsumer);
+        }
+    }
+
+    private void applyReply(Reply reply, Consumer<Directive> directiveConsumer) {
+        if (reply.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {
+            loseLease();
             return;
         }
-        mode = reply.getMode();
+        if (!isConnected()) {
+            mode = reply.getMode();
+        }
         for (Directive directive : reply.getDirectivesList()) {
             if (directive.getNumber() == appliedDirective + 1) {
                 appliedDirective++;
@@ -121,29 +172,38 @@ final class EmulatedSession {
         }
     }
 
-    private Report.Builder createNextReport() {
-        Report.Builder report = createEmptyReport(cursor).setEndPosition(cursor + 1);
-        isDue = false;
-        if (!backlogParts.isEmpty()) {
-            return report.setIsPartial(true).setSums(backlogParts.remove());
+    private void reconnectSession(Reply reply, long position) {
+        if (stagingTarget == NOT_STAGING) {
+            stagingTarget = position;
         }
-        report.setSums(takeSums()).addAllBorrows(borrows);
-        borrows.clear();
-        return report;
+        if (stagingTarget - reply.getCursor() > MAX_UNSTAGED_EVENT_COUNT) {
+            isDue = stagingTarget - window.getNextStartPosition() > MAX_UNSTAGED_EVENT_COUNT;
+        } else if (getTimeMs() - renewalTimeMs <= context.timeouts().leaseMs() / 2) {
+            mode = SessionMode.SESSION_MODE_RECOVERY;
+            epoch++;
+            isDue = true;
+        }
     }
 
-    private Report.Builder createEmptyReport(long position) {
+    private void loseLease() {
+        (isConnected() ? observations.lostLeaseCount() : observations.lostRecoveryCount()).increment();
+        enterPartitionedMode();
+    }
+
+    private Report.Builder createProbe() {
         return Report.newBuilder()
-                .setStore(store)
+                .setStore(context.id().group())
                 .setShard(shard)
-                .setStartPosition(position)
-                .setEndPosition(position)
-                .setDirectoryIndex(Long.MAX_VALUE);
+                .setFormatVersion(FormatVersion.CURRENT)
+                .setEpoch(epoch)
+                .setIsPartial(true)
+                .setStartPosition(window.getNextStartPosition())
+                .setEndPosition(window.getNextStartPosition())
+                .setBulkMarker(bulkMarker)
+                .setSendTimeMs(getTimeMs());
     }
 
-    private KeySums takeSums() {
-        KeySums result = sums.build();
-        sums = new KeySumsBuilder();
-        return result;
+    private long getTimeMs() {
+        return context.loop().getMonotonicTimeMs();
     }
 }

@@ -1,114 +1,163 @@
 package com.valmere.escrow.bench.emulation;
 
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.LongSupplier;
-import org.HdrHistogram.Recorder;
 
-/**
- * The slices of an emulated store. A line that its slice does not cover is dropped, and causes a borrow. Confined to
- * the store's event loop.
- */
+/** The slices of an emulated store. It adds their changes to its sessions' sums. Confined to the store's event loop. */
 final class EmulatedSlices {
-    /** The best sellers, whose totals are compared with the ledger's. */
-    static final int COUNTED_PRODUCT_COUNT = 50;
+    enum Coverage {
+        COVERED,
+        BORROWING,
+        SHORT
+    }
 
-    private final SharedCatalog catalog;
+    /** What a cut-off store lets an account redeem beyond its slice. The emulation does not decode allowances. */
+    private static final long ROAMING_ALLOWANCE = 200;
+
     private final List<EmulatedSession> sessions;
-    private final LongSupplier clock;
-    private final Recorder borrowTimesMs;
-    private final Long2LongOpenHashMap changeByKey = new Long2LongOpenHashMap();
-    private final Long2LongOpenHashMap borrowTimeByKey = new Long2LongOpenHashMap();
-    private final Int2LongOpenHashMap soldByProductIndex = new Int2LongOpenHashMap();
+    private final Long2LongOpenHashMap exclusiveByKey = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap standbyByKey = new Long2LongOpenHashMap();
+    private final LongSet soldOutKeys = new LongOpenHashSet();
+    private boolean hasNewEvent;
 
-    EmulatedSlices(SharedCatalog catalog, List<EmulatedSession> sessions, LongSupplier clock, Recorder borrowTimesMs) {
-        this.catalog = catalog;
+    EmulatedSlices(List<EmulatedSession> sessions) {
         this.sessions = sessions;
-        this.clock = clock;
-        this.borrowTimesMs = borrowTimesMs;
     }
 
-    long getSold(int productIndex) {
-        return soldByProductIndex.get(productIndex);
-    }
-
-    /** Sells the lines {@code count} times over. */
-    void sellLines(List<Line> lines, int count) {
+    /** Spends the slices if they cover {@code sale}. Otherwise it requests the borrows that are possible. */
+    Coverage applySale(Operation.Sale sale) {
+        Coverage coverage = Coverage.COVERED;
+        List<Line> lines = sale.lines();
         for (Line line : lines) {
-            int productIndex = (int) line.itemKey();
-            long quantity = count * line.quantity();
-            if (spendOrBorrow(catalog.getKey(productIndex), quantity) && productIndex < COUNTED_PRODUCT_COUNT) {
-                soldByProductIndex.addTo(productIndex, quantity);
+            coverage = checkKey(coverage, line.itemKey(), sumQuantities(lines, line.itemKey()));
+        }
+        if (sale.redeemPoints() > 0) {
+            coverage = checkKey(coverage, sale.accountKey(), sale.redeemPoints());
+        }
+        if (coverage == Coverage.COVERED) {
+            lines.forEach(this::spendStock);
+            if (sale.accountKey() != Operation.NO_ACCOUNT) {
+                applyPoints(sale);
             }
         }
+        return coverage;
     }
 
-    void applyPoints(Operation.Sale sale) {
-        long accountKey = sale.accountKey();
-        if (accountKey == Operation.NO_ACCOUNT) {
-            return;
-        }
-        EmulatedSession session = getSession(accountKey);
-        session.getSums().addCredited(accountKey, sale.earnPoints());
-        if (sale.redeemPoints() > 0 && !spendOrBorrow(accountKey, sale.redeemPoints()) && !session.isLive()) {
-            session.getSums().addOverdraft(accountKey, sale.redeemPoints());
-        }
+    /** Returns whether {@code directive} caused an event, which takes a position. */
+    boolean applyDirective(Directive directive) {
+        hasNewEvent = false;
+        forEachKey(directive.getGrant(), this::addExclusive);
+        forEachKey(directive.getStandbyGrant(), standbyByKey::addTo);
+        forEachKey(directive.getPromotion(), (key, quantity) -> {
+            changeStandby(key, Math.max(0, quantity - standbyByKey.get(key)));
+            standbyByKey.addTo(key, -quantity);
+            addExclusive(key, quantity);
+        });
+        forEachKey(
+                directive.getDemotion(),
+                (key, limit) -> changeStandby(key, takeExclusive(key, exclusiveByKey.get(key) - limit)));
+        forEachKey(directive.getRecall(), this::releaseSurplus);
+        soldOutKeys.addAll(directive.getSoldOut().getKeysList());
+        directive.getLiftSoldOut().getKeysList().forEach(key -> soldOutKeys.remove(key.longValue()));
+        return hasNewEvent;
     }
 
-    void applyDirective(Directive directive) {
-        KeyQuantities grant = directive.getGrant();
-        for (int i = 0; i < grant.getKeysCount(); i++) {
-            changeByKey.addTo(grant.getKeys(i), grant.getQuantities(i));
-            finishBorrow(grant.getKeys(i));
+    private Coverage checkKey(Coverage coverage, long key, long quantity) {
+        long shortfall = quantity - exclusiveByKey.get(key);
+        if (shortfall <= 0 || coverage == Coverage.SHORT) {
+            return coverage;
         }
-        KeyQuantities recall = directive.getRecall();
-        for (int i = 0; i < recall.getKeysCount(); i++) {
-            long key = recall.getKeys(i);
-            long released = getSlice(key) - recall.getQuantities(i);
-            if (released > 0) {
-                changeByKey.addTo(key, -released);
-                getSession(key).getSums().addReleased(key, released);
-            }
-        }
-        directive.getDenial().getKeysList().forEach(this::finishBorrow);
-        directive.getSoldOut().getKeysList().forEach(this::finishBorrow);
-    }
-
-    void abandonBorrows() {
-        borrowTimeByKey.clear();
-    }
-
-    private boolean spendOrBorrow(long key, long quantity) {
         EmulatedSession session = getSession(key);
-        if (getSlice(key) >= quantity) {
-            changeByKey.addTo(key, -quantity);
-            session.getSums().addSpent(key, quantity);
-            return true;
+        if (!session.isLive()) {
+            return shortfall <= (Keys.isItem(key) ? standbyByKey.get(key) : ROAMING_ALLOWANCE)
+                    ? coverage
+                    : Coverage.SHORT;
         }
-        if (session.isLive() && !borrowTimeByKey.containsKey(key)) {
-            borrowTimeByKey.put(key, clock.getAsLong());
-            session.addBorrow(key, quantity);
+        if (soldOutKeys.contains(key)) {
+            return Coverage.SHORT;
         }
-        return false;
+        session.requestBorrow(key, quantity);
+        return Coverage.BORROWING;
     }
 
-    private void finishBorrow(long key) {
-        if (borrowTimeByKey.containsKey(key)) {
-            borrowTimesMs.recordValue(clock.getAsLong() - borrowTimeByKey.remove(key));
+    private void spendStock(Line line) {
+        long key = line.itemKey();
+        changeStandby(key, takeExclusive(key, line.quantity()) - line.quantity());
+        getSums(key).addSpent(key, line.quantity());
+        getSums(key).addStockChange(key, -line.quantity());
+    }
+
+    private void applyPoints(Operation.Sale sale) {
+        long key = sale.accountKey();
+        getSums(key).addCredited(key, sale.earnPoints());
+        if (sale.redeemPoints() > 0) {
+            long spent = takeExclusive(key, sale.redeemPoints());
+            getSums(key).addSpent(key, spent);
+            getSums(key).addOverdraft(key, sale.redeemPoints() - spent);
         }
     }
 
-    private long getSlice(long key) {
-        return changeByKey.get(key) + (Keys.isItem(key) ? catalog.getInitialShare(key) : 0);
+    private void releaseSurplus(long key, long limit) {
+        long surplus = exclusiveByKey.get(key) + standbyByKey.get(key) - limit;
+        if (surplus > 0) {
+            long standby = Math.min(surplus, standbyByKey.get(key));
+            changeStandby(key, -standby);
+            getSums(key).addReleased(key, standby + takeExclusive(key, surplus - standby));
+            hasNewEvent = true;
+        }
+    }
+
+    private void addExclusive(long key, long quantity) {
+        exclusiveByKey.addTo(key, quantity);
+        soldOutKeys.remove(key);
+        getSession(key).finishBorrow(key);
+    }
+
+    /** Deducts up to {@code maxQuantity}, and returns the quantity deducted. */
+    private long takeExclusive(long key, long maxQuantity) {
+        long quantity = Math.clamp(maxQuantity, 0, exclusiveByKey.get(key));
+        if (quantity > 0) {
+            exclusiveByKey.addTo(key, -quantity);
+        }
+        return quantity;
+    }
+
+    private void changeStandby(long key, long change) {
+        if (change != 0) {
+            standbyByKey.addTo(key, change);
+            getSums(key).addStandbyChange(key, change);
+            hasNewEvent = true;
+        }
+    }
+
+    private KeySumsBuilder getSums(long key) {
+        return getSession(key).getSums().getOpenSums();
     }
 
     private EmulatedSession getSession(long key) {
         return sessions.get(Keys.getShard(key, sessions.size()) - 1);
+    }
+
+    private static long sumQuantities(List<Line> lines, long itemKey) {
+        long quantity = 0;
+        for (Line line : lines) {
+            quantity += line.itemKey() == itemKey ? line.quantity() : 0;
+        }
+        return quantity;
+    }
+
+    private static void forEachKey(KeyQuantities quantities, LongLongBiConsumer consumer) {
+        for (int i = 0; i < quantities.getKeysCount(); i++) {
+            consumer.accept(quantities.getKeys(i), quantities.getQuantities(i));
+        }
     }
 }

@@ -2,83 +2,103 @@ package com.valmere.escrow.bench.emulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.cluster.config.Regions;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
-import com.valmere.escrow.runtime.Network;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.traffic.OperationSource;
 import com.valmere.escrow.traffic.Traffic;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard sees of a store, without the store's cost: reports, borrows and releases over its own mutual TLS link,
- * but no Raft group, event log or history. Confined to its event loop.
+ * What the hubs see of a store, without the store's cost: reports, borrows, history and allowance fetches over its own
+ * mutual TLS link, but no Raft group, HTTP API or disk. Confined to its event loop.
  */
 public final class EmulatedStore {
-    /** In a backlog, one basket stands for this many. It still touches nearly every item that the store carries. */
-    private static final int BACKLOG_SAMPLE_INTERVAL = 8;
+    /** Shorter than the report interval, so that most borrows need a report of their own. */
+    private static final long SALE_INTERVAL_MS = 100;
 
-    private final int store;
-    private final EventLoop loop;
-    private final Network network;
-    private final SharedCatalog catalog;
+    private final NodeContext context;
     private final Observations observations;
     private final List<EmulatedSession> sessions;
-    private final long[] renewalTimesMs;
     private final EmulatedSlices slices;
-    private final OperationSource operations;
-    private final double salesPerReport;
+    private final EmulatedHistory history;
+    private final EmulatedTills tills;
+    private final double salesPerInterval;
+    private @Nullable EmulatedSubscription subscription;
     private NodeId gateway;
     private double dueSaleCount;
+    private long healPosition;
     private boolean isSelling;
     private boolean isCut;
 
-    EmulatedStore(
-            NodeConfig config,
-            EventLoop loop,
-            Network network,
-            Traffic traffic,
-            SharedCatalog catalog,
-            Observations observations) {
-        int shardCount = config.settings().shardCount();
-        long reportIntervalMs = config.settings().timeouts().reportIntervalMs();
-        this.store = config.id().group();
-        this.loop = loop;
-        this.network = network;
-        this.catalog = catalog;
+    EmulatedStore(NodeContext context, Traffic traffic, SharedCatalog catalog, Observations observations) {
+        int store = context.id().group();
+        this.context = context;
         this.observations = observations;
-        this.sessions = IntStream.rangeClosed(1, shardCount)
-                .mapToObj(shard -> new EmulatedSession(store, shard))
+        this.sessions = IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(shard -> new EmulatedSession(context, shard, observations))
                 .toList();
-        this.renewalTimesMs = new long[shardCount];
-        this.slices = new EmulatedSlices(catalog, sessions, loop::getMonotonicTimeMs, observations.borrowTimesMs());
-        this.operations = traffic.createSource(store, 0);
-        this.salesPerReport = traffic.stores().getSalesPerSecond(store) * (double) reportIntervalMs / 1_000;
-        this.gateway = NodeId.ofHub(config.region(), Keys.getHomeShard(store, shardCount));
-        network.subscribe(Channel.SESSION, this::handleMessage);
-        network.addDisconnectListener(this::handleDisconnect);
-        loop.schedule(store % reportIntervalMs, () -> loop.scheduleRepeatedly(reportIntervalMs, this::handleTick));
+        this.slices = new EmulatedSlices(sessions);
+        this.history = new EmulatedHistory(context);
+        this.tills = new EmulatedTills(
+                context, traffic.createSource(store, 0), catalog, slices, observations, this::appendSale);
+        this.salesPerInterval = traffic.stores().getSalesPerSecond(store) * SALE_INTERVAL_MS / 1_000;
+        this.dueSaleCount = context.random().nextDouble();
+        this.gateway = NodeId.ofHub(Regions.getDefaultRegion(store), Keys.getHomeShard(store, context.shardCount()));
+        context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
+        context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
+        context.network().addDisconnectListener(this::handleDisconnect);
+        scheduleUnlessCut(SALE_INTERVAL_MS, this::sellDueBaskets);
+        scheduleUnlessCut(context.timeouts().reportIntervalMs(), () -> sendReports(true));
+        scheduleUnlessCut(EmulatedHistory.ANNOUNCE_INTERVAL_MS, () -> history.announcePosition(gateway));
     }
 
     public int getStore() {
-        return store;
+        return context.id().group();
     }
 
+    public long getSaleCount() {
+        return history.getSaleCount();
+    }
+
+    /** Returns whether every shard has closed the store's claims, and the store has applied its refills. */
     public boolean isConnected() {
         return sessions.stream().allMatch(EmulatedSession::isConnected);
     }
 
-    /** Returns the units sold of one of the first {@link EmulatedSlices#COUNTED_PRODUCT_COUNT} products. */
-    long getSold(int productIndex) {
-        return slices.getSold(productIndex);
+    public boolean isBacklogMerged() {
+        return isMerged(healPosition);
+    }
+
+    public boolean isBacklogArchived() {
+        return history.getArchivedPosition() >= healPosition;
+    }
+
+    /** Returns whether every sale is decided, merged and archived. */
+    public boolean isSynchronized() {
+        return !tills.hasWaitingSales()
+                && isMerged(history.getPosition())
+                && history.getArchivedPosition() == history.getPosition();
+    }
+
+    /** Fetches the allowances that change from now on. Until this call, imports do not wait for this store's directory. */
+    public void subscribeToAllowances() {
+        subscription = new EmulatedSubscription(
+                context,
+                () -> isCut ? null : gateway,
+                observations,
+                sessions.stream().mapToLong(EmulatedSession::getLedgerIndex));
     }
 
     public void setSelling(boolean value) {
@@ -88,83 +108,96 @@ public final class EmulatedStore {
     public void cutLink() {
         isCut = true;
         sessions.forEach(EmulatedSession::enterPartitionedMode);
-        slices.abandonBorrows();
+        history.stopServing();
+        tills.retryWaitingSales();
     }
 
     /** Sells a backlog. The store must be cut off, and ignores its event loop meanwhile, so any thread may call this. */
     public void sellBacklog(int saleCount) {
-        sellBaskets(saleCount, BACKLOG_SAMPLE_INTERVAL);
-        sessions.forEach(EmulatedSession::finishBacklogPart);
+        tills.sellBaskets(saleCount);
+        sessions.forEach(session -> session.getSums().closeRange(history.getPosition()));
     }
 
     public void healLink() {
         isCut = false;
+        healPosition = history.getPosition();
     }
 
     EventLoop getLoop() {
-        return loop;
+        return context.loop();
     }
 
-    private void handleTick() {
+    private boolean isMerged(long position) {
+        return sessions.stream().allMatch(session -> session.getMergedPosition() >= position);
+    }
+
+    private void scheduleUnlessCut(long intervalMs, Runnable task) {
+        getLoop()
+                .schedule(
+                        context.random().nextLong(intervalMs),
+                        () -> getLoop().scheduleRepeatedly(intervalMs, () -> {
+                            if (!isCut) {
+                                task.run();
+                            }
+                        }));
+    }
+
+    private void sellDueBaskets() {
+        sessions.forEach(EmulatedSession::checkLease);
+        if (tills.hasWaitingSales()) {
+            tills.refuseOverdueSales();
+        }
+        dueSaleCount += isSelling ? salesPerInterval : 0;
+        tills.sellBaskets((int) dueSaleCount);
+        dueSaleCount %= 1;
+        sendReports(false);
+    }
+
+    private void appendSale(Operation.Sale sale) {
+        history.appendSale(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED);
+        sessions.forEach(session -> session.getSums().closeRangeIfFull(history.getPosition()));
+    }
+
+    private void sendReports(boolean isTick) {
+        StoreMessage.Builder message = StoreMessage.newBuilder();
+        for (EmulatedSession session : sessions) {
+            Report.Builder builder = session.takeReport(history.getPosition(), isTick);
+            if (builder != null) {
+                Report report = builder.setDirectoryIndex(
+                                subscription == null ? Long.MAX_VALUE : subscription.getLedgerIndex(session.getShard()))
+                        .build();
+                session.trackReport(report);
+                message.addReports(report);
+            }
+        }
+        if (message.getReportsCount() > 0) {
+            context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+        }
+    }
+
+    private void handleMessage(ByteString payload) throws InvalidProtocolBufferException {
         if (isCut) {
             return;
         }
-        dueSaleCount += isSelling ? salesPerReport : 0;
-        sellBaskets((int) dueSaleCount, 1);
-        dueSaleCount %= 1;
-        for (int i = 0; i < sessions.size(); i++) {
-            if (sessions.get(i).isLive()) {
-                observations.leaseAgesMs().recordValue(loop.getMonotonicTimeMs() - renewalTimesMs[i]);
-            } else {
-                renewalTimesMs[i] = loop.getMonotonicTimeMs();
-            }
+        for (Reply reply : HubMessage.parseFrom(payload).getRepliesList()) {
+            EmulatedSession session = sessions.get(reply.getShard() - 1);
+            session.handleReply(reply, history.getPosition(), directive -> applyDirective(session, directive));
         }
-        sendReports(_ -> true);
+        sendReports(false);
     }
 
-    private void sellBaskets(int saleCount, int sampleInterval) {
-        for (int i = 0; i < saleCount; i++) {
-            if (operations.createOperation(0) instanceof Operation.Sale sale) {
-                slices.applyPoints(sale);
-                if (i % sampleInterval == 0) {
-                    slices.sellLines(sale.lines(), sampleInterval);
-                }
-            }
+    private void applyDirective(EmulatedSession session, Directive directive) {
+        if (slices.applyDirective(directive)) {
+            history.skipPosition();
         }
-    }
-
-    private void sendReports(Predicate<EmulatedSession> isDue) {
-        StoreMessage.Builder message = StoreMessage.newBuilder();
-        sessions.stream()
-                .filter(isDue)
-                .forEach(session -> message.addReports(session.createReport(loop.getMonotonicTimeMs())));
-        if (message.getReportsCount() > 0) {
-            network.send(gateway, Channel.SESSION, message.build().toByteString());
+        if (directive.hasGrant() || directive.hasPromotion()) {
+            tills.retryWaitingSales();
         }
-    }
-
-    private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
-        if (!isCut) {
-            HubMessage.parseFrom(payload).getRepliesList().forEach(this::handleReply);
-            sendReports(EmulatedSession::isDue);
-        }
-    }
-
-    private void handleReply(Reply reply) {
-        int shardIndex = reply.getShard() - 1;
-        EmulatedSession session = sessions.get(shardIndex);
-        boolean wasLive = session.isLive();
-        if (reply.hasRenewalTimeMs()) {
-            renewalTimesMs[shardIndex] = Math.max(renewalTimesMs[shardIndex], reply.getRenewalTimeMs());
-        }
-        session.handleReply(reply, directive -> {
-            slices.applyDirective(directive);
-            if (store == 1) {
-                catalog.addPage(reply.getShard(), directive.getCatalogPage());
-            }
-        });
-        if (wasLive && !session.isLive()) {
-            observations.expiryCount().increment();
+        for (long key : directive.hasDenial()
+                ? directive.getDenial().getKeysList()
+                : directive.getSoldOut().getKeysList()) {
+            session.finishBorrow(key);
+            tills.refuseSalesOfKey(key);
         }
     }
 

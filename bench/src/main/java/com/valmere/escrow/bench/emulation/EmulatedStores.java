@@ -1,56 +1,87 @@
 package com.valmere.escrow.bench.emulation;
 
+import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.config.ConfigFiles;
+import com.valmere.escrow.cluster.config.ChainSettings;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.config.NodeConfig;
-import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.cluster.config.Secrets;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.Metrics;
+import com.valmere.escrow.runtime.Network;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.Traffic;
+import com.valmere.escrow.transport.Address;
+import com.valmere.escrow.transport.LocalDisk;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;
 import com.valmere.escrow.transport.peer.PeerNetwork;
 import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertificateSubject;
+import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Every store of a deployment as an {@link EmulatedStore}, on a few event loops. Use it from another thread. */
+/**
+ * Some {@link EmulatedStore}s, on a few event loops. It issues their certificates, so the deployment needs only one store
+ * for each shard, whose addresses of the gateways it uses. Use it from another thread.
+ */
 public final class EmulatedStores implements AutoCloseable {
     private final List<NettyEventLoop> loops;
-    private final List<EmulatedStore> stores = new ArrayList<>();
+    private final List<EmulatedStore> stores;
+    private final SharedCatalog catalog;
     private final Observations observations = new Observations();
 
-    public EmulatedStores(DeploymentDirectory directory, Traffic traffic, int threadCount) throws IOException {
+    public EmulatedStores(DeploymentDirectory directory, List<Integer> storeNumbers, Traffic traffic, int threadCount)
+            throws IOException {
+        ChainSettings settings = directory.readDeployment().settings();
+        List<NodeConfig> configByShardIndex = new ArrayList<>();
+        for (int store = 1; store <= settings.shardCount(); store++) {
+            configByShardIndex.add(NodeConfig.read(directory.getConfigFile(NodeId.ofStore(store, 1))));
+        }
+        Secrets secrets = directory.readSecrets();
+        Disk unusedDisk = LocalDisk.open(directory.root());
+        catalog = new SharedCatalog(traffic.getProducts(), settings.shardCount());
         loops = Stream.generate(() -> new NettyEventLoop(1, (reason, cause) -> {
                     throw new IllegalStateException(reason, cause);
                 }))
                 .limit(threadCount)
                 .toList();
-        SharedCatalog catalog = new SharedCatalog(
-                traffic.getProducts(), directory.readDeployment().settings().shardCount());
-        for (int store = 1; store <= traffic.stores().getStoreCount(); store++) {
-            NodeConfig config = NodeConfig.read(directory.getConfigFile(NodeId.ofStore(store, 1)));
-            Authenticator authenticator = loadAuthenticator(config);
-            NettyEventLoop loop = loops.get(store % threadCount);
-            Supplier<EmulatedStore> factory = () -> new EmulatedStore(
-                    config,
-                    loop,
-                    new PeerNetwork(config.id(), loop, config.peers(), () -> authenticator, new PrometheusMetrics()),
-                    traffic,
-                    catalog,
-                    observations);
-            stores.add(CompletableFuture.supplyAsync(factory, loop).join());
-        }
+        stores = storeNumbers.parallelStream()
+                .map(store -> {
+                    NodeId id = NodeId.ofStore(store, 1);
+                    NettyEventLoop loop = loops.get(Math.floorMod(HashCommon.mix(store), threadCount));
+                    NodeConfig config = configByShardIndex.get(Keys.getHomeShard(store, settings.shardCount()) - 1);
+                    Authenticator authenticator = createAuthenticator(secrets, id);
+                    Metrics metrics = new PrometheusMetrics();
+                    Network network = new PeerNetwork(id, loop, config.peers(), () -> authenticator, metrics);
+                    NodeContext context = new NodeContext(
+                            id,
+                            settings.shardCount(),
+                            settings.timeouts(),
+                            loop,
+                            network,
+                            unusedDisk,
+                            traffic.createRandom(store, 1),
+                            metrics);
+                    return CompletableFuture.supplyAsync(
+                            () -> new EmulatedStore(context, traffic, catalog, observations), loop);
+                })
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
     }
 
     public List<EmulatedStore> getAll() {
@@ -61,12 +92,10 @@ public final class EmulatedStores implements AutoCloseable {
         return observations;
     }
 
-    /** Returns the units that all stores sold of each of the best sellers, by product index. */
-    public long[] countSoldUnits() {
-        return IntStream.range(0, EmulatedSlices.COUNTED_PRODUCT_COUNT)
-                .mapToLong(index ->
-                        readEach(stores, store -> store.getSold(index)).stream().reduce(0L, Long::sum))
-                .toArray();
+    /** Starts the sales. The products must have been imported. */
+    public void startSelling(HubApi hub) {
+        catalog.loadKeys(hub);
+        runOnEach(stores, store -> store.setSelling(true));
     }
 
     /** Runs {@code action} on each store's event loop, and waits for all. */
@@ -77,8 +106,12 @@ public final class EmulatedStores implements AutoCloseable {
         });
     }
 
-    public static boolean areConnected(List<EmulatedStore> stores) {
-        return !readEach(stores, EmulatedStore::isConnected).contains(false);
+    public static <T> List<T> readEach(List<EmulatedStore> stores, Function<EmulatedStore, T> read) {
+        List<CompletableFuture<T>> results = new ArrayList<>();
+        for (EmulatedStore store : stores) {
+            results.add(CompletableFuture.supplyAsync(() -> read.apply(store), store.getLoop()));
+        }
+        return results.stream().map(CompletableFuture::join).toList();
     }
 
     @Override
@@ -86,21 +119,14 @@ public final class EmulatedStores implements AutoCloseable {
         loops.forEach(NettyEventLoop::close);
     }
 
-    private static <T> List<T> readEach(List<EmulatedStore> stores, Function<EmulatedStore, T> read) {
-        List<CompletableFuture<T>> results = new ArrayList<>();
-        for (EmulatedStore store : stores) {
-            EventLoop loop = store.getLoop();
-            results.add(CompletableFuture.supplyAsync(() -> read.apply(store), loop));
-        }
-        return results.stream().map(CompletableFuture::join).toList();
-    }
-
-    private static Authenticator loadAuthenticator(NodeConfig config) throws IOException {
+    private static Authenticator createAuthenticator(Secrets secrets, NodeId id) {
+        CertifiedKey key = secrets.createIssuer().issueNodeKey(new CertificateSubject(id, 0), Address.LOOPBACK_HOST);
+        List<byte[]> authorities =
+                secrets.authorities().stream().map(CertifiedKey::certificate).toList();
         try {
-            return new Authenticator(
-                    config.id(), ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class));
-        } catch (GeneralSecurityException e) {
-            throw new CommandException(config.credentialsFile() + ": " + e.getMessage(), e);
+            return new Authenticator(id, new NodeCredentials(key, authorities, Map.of(), List.of(), new byte[0]));
+        } catch (GeneralSecurityException | IOException e) {
+            throw new CommandException("cannot create the credentials of " + id + ": " + e.getMessage(), e);
         }
     }
 }

@@ -1,43 +1,47 @@
 package com.valmere.escrow.bench.emulation;
 
+import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.traffic.Product;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tools.jackson.databind.JsonNode;
 
-/**
- * Each product's key and initial share, which are equal at all stores that were connected during the import. One store
- * fills it, before any reads it.
- */
+/** Each product's key. One thread loads it after the import, before any store reads it. */
 final class SharedCatalog {
+    private final List<Product> products;
     private final int shardCount;
-    private final Object2IntMap<String> indexBySku = new Object2IntOpenHashMap<>();
     private final long[] keyByProductIndex;
-    private final Long2LongMap shareByKey = new Long2LongOpenHashMap();
 
     SharedCatalog(List<Product> products, int shardCount) {
+        this.products = products;
         this.shardCount = shardCount;
         this.keyByProductIndex = new long[products.size()];
-        products.forEach(product -> indexBySku.put(product.sku(), indexBySku.size()));
     }
 
-    void addPage(int shard, CatalogPage page) {
-        for (int i = 0; i < page.getSkusCount(); i++) {
-            long key = Keys.ofItem(page.getFirstIndex() + i, shard, shardCount);
-            keyByProductIndex[indexBySku.getInt(page.getSkus(i))] = key;
-            shareByKey.put(key, i < page.getSlicesCount() ? page.getSlices(i) : 0);
+    /** The hubs list each shard's items in the order of their creation, which defines their keys. */
+    void loadKeys(HubApi hub) {
+        Map<String, Integer> indexBySku = Product.indexBySku(products);
+        int[] itemCountByShard = new int[shardCount + 1];
+        for (JsonNode item : hub.readList("/v1/items", "items")) {
+            String sku = item.required("sku").stringValue();
+            int shard = Skus.getShard(sku, shardCount);
+            keyByProductIndex[Objects.requireNonNull(indexBySku.get(sku), sku)] =
+                    Keys.ofItem(itemCountByShard[shard]++, shard, shardCount);
         }
     }
 
-    long getKey(int productIndex) {
-        return keyByProductIndex[productIndex];
-    }
-
-    long getInitialShare(long key) {
-        return shareByKey.get(key);
+    /** Returns {@code sale} with item keys in place of its product indexes. */
+    Operation.Sale resolveKeys(Operation.Sale sale) {
+        List<Line> lines = new ArrayList<>(sale.lines().size());
+        for (Line line : sale.lines()) {
+            lines.add(new Line(keyByProductIndex[(int) line.itemKey()], line.quantity(), line.unitPrice()));
+        }
+        return new Operation.Sale(lines, sale.accountKey(), sale.earnPoints(), sale.redeemPoints(), null);
     }
 }

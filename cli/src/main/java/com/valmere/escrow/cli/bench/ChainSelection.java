@@ -63,6 +63,13 @@ final class ChainSelection {
         String heal;
     }
 
+    /** Returns the running chain, or a temporary one of which only the hubs run. */
+    ProcessChain openHubs() throws IOException {
+        return directory != null
+                ? new ProcessChain(directory, threadCount)
+                : ProcessChain.startTemporaryHubs(workDirectory, shardCount, threadCount);
+    }
+
     /** A running chain keeps its own number of stores. */
     ProcessChain openChain(int storeCount) throws IOException {
         ProcessChain chain = directory != null

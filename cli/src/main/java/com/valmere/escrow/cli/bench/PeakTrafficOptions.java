@@ -27,7 +27,10 @@ final class PeakTrafficOptions {
     }
 
     TrafficSettings createSettings(Chain chain) {
-        int storeCount = chain.getStoreCount();
+        return createSettings(chain.getStoreCount());
+    }
+
+    TrafficSettings createSettings(int storeCount) {
         return traffic.createSettings(
                 storeCount, Objects.requireNonNullElse(salesPerSecond, storeCount * SALES_PER_SECOND_PER_STORE));
     }

@@ -4,6 +4,7 @@ import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.runtime.Metrics;
 import com.valmere.escrow.runtime.Node;
 import java.io.File;
+import java.time.Duration;
 import java.time.Instant;
 
 /** The gauges of the process itself. They avoid JMX, which would cost each store process memory and start time. */
@@ -40,6 +41,15 @@ final class ProcessMetrics {
                 "escrow_disk_size_bytes", "Size of the data directory's disk.", dataDirectory::getTotalSpace);
         metrics.registerGauge(
                 "escrow_heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
+        metrics.registerGauge(
+                "escrow_process_cpu_seconds",
+                "CPU time of all the node's threads since its start.",
+                () -> ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .toMillis()
+                        / 1_000.0);
         metrics.registerGauge("escrow_heap_max_bytes", "The limit of the Java heap.", runtime::maxMemory);
     }
 }

@@ -10,9 +10,9 @@ import java.util.List;
  * whose cursor falls short of its report reveals a loss, and the next report starts at that cursor again. A probe, which
  * is an empty partial report, reveals one just as well, so no timer has to guess how long a large report takes.
  */
-final class ReportWindow {
+public final class ReportWindow {
     /** What a reply said about the report that it answers. */
-    enum Acknowledgement {
+    public enum Acknowledgement {
         /** The reply was pushed, or answers a report that this window no longer tracks. */
         NONE,
         ACCEPTED,
@@ -41,16 +41,16 @@ final class ReportWindow {
     private long ledgerIndex;
     private boolean isCursorKnown;
 
-    ReportWindow(long mergedPosition) {
+    public ReportWindow(long mergedPosition) {
         this.nextStartPosition = mergedPosition;
         this.mergedPosition = mergedPosition;
     }
 
-    long getNextStartPosition() {
+    public long getNextStartPosition() {
         return nextStartPosition;
     }
 
-    long getMergedPosition() {
+    public long getMergedPosition() {
         return mergedPosition;
     }
 
@@ -63,7 +63,7 @@ final class ReportWindow {
         return isCursorKnown;
     }
 
-    boolean isOpen() {
+    public boolean isOpen() {
         int weight = 0;
         for (SentReport report : unanswered) {
             weight += report.weight();
@@ -89,7 +89,7 @@ final class ReportWindow {
         return sizeBytes;
     }
 
-    void trackReport(Report report) {
+    public void trackReport(Report report) {
         boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
         int weight = report.getSums().getKeyCount() > MAX_PIPELINED_KEY_COUNT ? MAX_REPORTS_IN_FLIGHT : 1;
         if (unanswered.size() == MAX_TRACKED_COUNT) {
@@ -108,7 +108,7 @@ final class ReportWindow {
     }
 
     /** Matches a reply by its send time, which also keeps a reply to an earlier process from renewing the lease. */
-    Acknowledgement handleReply(Reply reply) {
+    public Acknowledgement handleReply(Reply reply) {
         if (reply.getMergedPosition() > mergedPosition) {
             mergedPosition = reply.getMergedPosition();
             ledgerIndex = reply.getLedgerIndex();

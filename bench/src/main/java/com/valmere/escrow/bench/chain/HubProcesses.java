@@ -1,0 +1,52 @@
+package com.valmere.escrow.bench.chain;
+
+import com.valmere.escrow.cluster.api.DeploymentClient;
+import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads the CPU time of the hub nodes, on any machine, from their metrics. */
+public final class HubProcesses {
+    private static final String CPU_METRIC_PREFIX = "escrow_process_cpu_seconds ";
+
+    private final DeploymentDirectory directory;
+    private final Map<NodeId, Double> cpuSecondsByNode = new HashMap<>();
+    private long readTimeNs = System.nanoTime();
+
+    public HubProcesses(DeploymentDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** Returns the cores that each hub used since the previous call. A node that was down at either call is left out. */
+    public DoubleSummaryStatistics measureCores() throws IOException {
+        double[] cpuSecondsByHub = new double[NodeId.REPLICA_COUNT];
+        try (DeploymentClient client = new DeploymentClient(directory)) {
+            for (NodePlacement node : client.getDeployment().getNodes(NodeId.Role.HUB)) {
+                Double previous = cpuSecondsByNode.remove(node.id());
+                readCpuSeconds(client, node).ifPresent(current -> {
+                    cpuSecondsByNode.put(node.id(), current);
+                    cpuSecondsByHub[node.id().replica() - 1] += previous == null ? 0 : Math.max(0, current - previous);
+                });
+            }
+        }
+        double elapsedSeconds = (System.nanoTime() - readTimeNs) / 1e9;
+        readTimeNs = System.nanoTime();
+        return Arrays.stream(cpuSecondsByHub)
+                .map(seconds -> seconds / elapsedSeconds)
+                .summaryStatistics();
+    }
+
+    private static Optional<Double> readCpuSeconds(DeploymentClient client, NodePlacement node) {
+        return client.probeNode(node, "/metrics").stream()
+                .flatMap(response -> response.getText().lines())
+                .filter(line -> line.startsWith(CPU_METRIC_PREFIX))
+                .map(line -> Double.valueOf(line.substring(CPU_METRIC_PREFIX.length())))
+                .findFirst();
+    }
+}

@@ -1,0 +1,236 @@
+package com.valmere.escrow.bench.scenario;
+
+import com.valmere.escrow.bench.chain.AuditResult;
+import com.valmere.escrow.bench.chain.ChainImport;
+import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.chain.HubProcesses;
+import com.valmere.escrow.bench.chain.ProcessChain;
+import com.valmere.escrow.bench.emulation.Drivers;
+import com.valmere.escrow.bench.emulation.EmulatedStore;
+import com.valmere.escrow.bench.emulation.EmulatedStores;
+import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.traffic.Inventory;
+import com.valmere.escrow.traffic.Traffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** One driver's part of a {@link HubScenario}. Its figures are of its own stores, and of all hubs. */
+final class HubRun {
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    /** Longer than the session timeout and the reclaim delay together. */
+    private static final Duration MIN_CUT_DURATION = Duration.ofSeconds(16);
+
+    private interface Phase {
+        void run() throws IOException;
+    }
+
+    private final HubScenario scenario;
+    private final ProcessChain chain;
+    private final Drivers drivers;
+    private final Traffic traffic;
+    private final EmulatedStores stores;
+    private final Consumer<String> progress;
+    private final HubApi hub;
+    private final HubProcesses processes;
+    private final Figures figures;
+
+    HubRun(
+            HubScenario scenario,
+            ProcessChain chain,
+            Drivers drivers,
+            Traffic traffic,
+            EmulatedStores stores,
+            Consumer<String> progress) {
+        this.scenario = scenario;
+        this.chain = chain;
+        this.drivers = drivers;
+        this.traffic = traffic;
+        this.stores = stores;
+        this.progress = progress;
+        this.hub = new HubApi(chain, 1);
+        this.processes = new HubProcesses(chain.getDirectory());
+        this.figures = new Figures("hub", traffic.seed(), traffic.stores().getStoreCount());
+    }
+
+    Figures runPhases() throws IOException {
+        figures.putCount("shards", chain.getShardCount());
+        waitForStores(stores.getAll(), "connected", EmulatedStore::isConnected);
+        if (scenario.fetchesImport()) {
+            EmulatedStores.runOnEach(stores.getAll(), EmulatedStore::subscribeToAllowances);
+        }
+        measurePhase("import_", this::importCatalog);
+        measurePhase("stock_", this::importStock);
+        if (!scenario.fetchesImport()) {
+            EmulatedStores.runOnEach(stores.getAll(), EmulatedStore::subscribeToAllowances);
+        }
+        stores.startSelling(hub);
+        progress.accept(
+                "Selling %.0f baskets a second.".formatted(traffic.stores().getSalesPerSecond()));
+        chain.sleep(scenario.warmup());
+        measurePhase("", () -> chain.sleep(scenario.duration()));
+        for (int storm = 1; storm <= scenario.storms().count(); storm++) {
+            runStorm(storm);
+        }
+        checkTotals();
+        return figures;
+    }
+
+    private void importCatalog() {
+        if (drivers.isFirst()) {
+            hub.waitForMode(
+                    IntStream.rangeClosed(1, traffic.stores().getStoreCount())
+                            .boxed()
+                            .toList(),
+                    "connected");
+            ChainImport.importTraffic(chain, traffic, progress);
+        }
+        awaitBarrier();
+    }
+
+    private void importStock() {
+        Inventory inventory = traffic.inventory();
+        if (inventory != null) {
+            List<Integer> storeNumbers =
+                    stores.getAll().stream().map(EmulatedStore::getStore).toList();
+            progress.accept("Importing the stock of " + storeNumbers.size() + " stores.");
+            ChainImport.importStock(chain, traffic.getProducts(), storeNumbers, inventory::drawStock);
+        }
+        awaitBarrier();
+    }
+
+    private void runStorm(int storm) throws IOException {
+        List<EmulatedStore> cutStores = stores.getAll().stream()
+                .filter(store -> scenario.getStorm(store.getStore()) == storm)
+                .toList();
+        progress.accept("Selling a backlog at %d stores.".formatted(cutStores.size()));
+        long cutTimeNs = chain.getTimeNs();
+        EmulatedStores.runOnEach(cutStores, EmulatedStore::cutLink);
+        // Half the cores stay free for the stores that are not cut off.
+        try (ForkJoinPool pool =
+                new ForkJoinPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2))) {
+            pool.submit(() -> cutStores.parallelStream()
+                            .forEach(store -> store.sellBacklog(scenario.getBacklogSaleCount())))
+                    .join();
+        }
+        chain.sleepUntil(Math.max(chain.getTimeNs(), cutTimeNs + MIN_CUT_DURATION.toNanos()));
+        List<NodeId> killedNodes =
+                drivers.isFirst() && scenario.storms().killDelay().isPositive()
+                        ? List.of(chain.findLeader(NodeId.ofHub(1, 1)))
+                        : List.of();
+        List<ProcessHandle> killedProcesses = chain.findProcesses(killedNodes);
+        // A long wait polls rarely, so only a second barrier ends at nearly the same time everywhere.
+        awaitBarrier();
+        awaitBarrier();
+        long periodNs = scenario.storms().healPeriod().toNanos();
+        if (periodNs > 0) {
+            long healTimeNs = Math.ceilDiv(chain.getTimeNs() + periodNs / 2, periodNs) * periodNs;
+            progress.accept(
+                    "The heal is at Unix time " + Duration.ofNanos(healTimeNs).toSeconds() + ".");
+            chain.sleepUntil(healTimeNs);
+        }
+        String prefix = "storm" + storm + "_";
+        measurePhase(prefix, () -> {
+            chain.getClients()
+                    .getFirst()
+                    .schedule(
+                            scenario.storms().killDelay().toNanos(),
+                            () -> killedProcesses.forEach(ProcessHandle::destroyForcibly));
+            healStores(prefix, cutStores);
+        });
+        if (!killedNodes.isEmpty()) {
+            chain.getLocalCluster().startNodes(killedNodes);
+        }
+    }
+
+    private void healStores(String prefix, List<EmulatedStore> cutStores) {
+        progress.accept("Healing them.");
+        Map<String, Predicate<EmulatedStore>> pendingConditions = new TreeMap<>(Map.of(
+                "merged_ms", EmulatedStore::isBacklogMerged,
+                "balances_ms", EmulatedStore::isConnected,
+                "history_ms", EmulatedStore::isBacklogArchived));
+        long healTimeNs = chain.getTimeNs();
+        EmulatedStores.runOnEach(cutStores, EmulatedStore::healLink);
+        boolean isRecovered = hub.waitUntil(TIMEOUT, () -> {
+            Map.copyOf(pendingConditions).forEach((key, condition) -> {
+                if (matchesAll(cutStores, condition)) {
+                    figures.putCount(prefix + key, getElapsedMs(healTimeNs));
+                    pendingConditions.remove(key);
+                }
+            });
+            return pendingConditions.isEmpty();
+        });
+        if (!isRecovered) {
+            throw new CommandException(pendingConditions.keySet() + " exceed " + TIMEOUT.toMinutes() + " minutes");
+        }
+        // A lease that the kill breaks lapses only later.
+        Duration minDuration = scenario.storms()
+                .killDelay()
+                .plusMillis(chain.getDeployment().settings().timeouts().sessionTimeoutMs());
+        chain.sleepUntil(Math.max(chain.getTimeNs(), healTimeNs + minDuration.toNanos()));
+    }
+
+    /** The audit recomputes every balance from the archive, and the archive must hold exactly the accepted sales. */
+    private void checkTotals() {
+        progress.accept("Checking the totals. So far: " + figures);
+        EmulatedStores.runOnEach(stores.getAll(), store -> store.setSelling(false));
+        waitForStores(stores.getAll(), "merged and archived", EmulatedStore::isSynchronized);
+        long ownSaleCount = EmulatedStores.readEach(stores.getAll(), EmulatedStore::getSaleCount).stream()
+                .reduce(0L, Long::sum);
+        long saleCount = drivers.sumAtBarrier(hub, traffic.members().accountCount(), ownSaleCount);
+        figures.putCount("checked_operations", saleCount);
+        if (drivers.isFirst()) {
+            AuditResult audit = chain.runAudit(false);
+            audit.findings().forEach(figures.getErrors()::add);
+            if (audit.operationCounts().stream().anyMatch(count -> count != saleCount)) {
+                figures.getErrors()
+                        .add("the archives hold " + audit.operationCounts() + " operations, expected " + saleCount);
+            }
+        }
+        awaitBarrier();
+    }
+
+    private void measurePhase(String prefix, Phase phase) throws IOException {
+        processes.measureCores();
+        stores.getObservations().drainFigures((_, _) -> {});
+        long startTimeNs = chain.getTimeNs();
+        phase.run();
+        figures.putCount(prefix + "elapsed_ms", getElapsedMs(startTimeNs));
+        stores.getObservations().drainFigures((key, value) -> figures.putCount(prefix + key, value));
+        DoubleSummaryStatistics cores = processes.measureCores();
+        figures.putDecimal(prefix + "hub_cores", cores.getAverage());
+        figures.putDecimal(prefix + "max_hub_cores", cores.getMax());
+    }
+
+    private void awaitBarrier() {
+        drivers.awaitBarrier(hub, traffic.members().accountCount());
+    }
+
+    private void waitForStores(List<EmulatedStore> selection, String state, Predicate<EmulatedStore> condition) {
+        List<EmulatedStore> remaining = new ArrayList<>(selection);
+        if (!hub.waitUntil(TIMEOUT, () -> {
+            remaining.removeIf(store -> matchesAll(List.of(store), condition));
+            return remaining.isEmpty();
+        })) {
+            throw new CommandException(
+                    remaining.size() + " stores are not " + state + " after " + TIMEOUT.toMinutes() + " minutes");
+        }
+    }
+
+    private long getElapsedMs(long startTimeNs) {
+        return Duration.ofNanos(chain.getTimeNs() - startTimeNs).toMillis();
+    }
+
+    private static boolean matchesAll(List<EmulatedStore> selection, Predicate<EmulatedStore> condition) {
+        return !EmulatedStores.readEach(selection, condition::test).contains(false);
+    }
+}
