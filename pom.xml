@@ -36,6 +36,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <selenium.version>4.53.0</selenium.version>
     <!-- Tests are too short to repay the optimizing compiler. bin/simulate turns it on. -->
     <test.jvm.options>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:TieredStopAtLevel=1</test.jvm.options>
     <protobuf.version>4.36.2</protobuf.version>

@@ -9,10 +9,6 @@
   <artifactId>escrow-hub</artifactId>
   <description>The hub node: ledger shard, gateway, archive, outbox, hub API and console.</description>
 
-  <properties>
-    <selenium.version>4.53.0</selenium.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
@@ -43,4 +39,24 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The system tests use the browser too, so the jar must exist even if tests are skipped. -->
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>**/Browser.class</includes>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

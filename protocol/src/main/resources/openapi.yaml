@@ -787,6 +787,24 @@ paths:
           $ref: '#/components/responses/Problem'
           description: No such operation at or below the problem's `complete_through`.
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/operations/{till}/{sequence}/void:
+    get:
+      tags: [hub]
+      operationId: getSaleVoid
+      summary: Read the void of an accepted sale
+      description: It scans up to eight days of the store's history.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - $ref: '#/components/parameters/Till'
+        - $ref: '#/components/parameters/Sequence'
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The void. A sale without one gets 404.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RecordedOperation'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/compensations:
     get:
       tags: [hub]
@@ -1962,6 +1980,10 @@ components:
         is_retiring: {type: boolean}
         is_retired: {type: boolean}
         is_replaying: {type: boolean, description: It has not reconnected since a restore of the hubs.}
+        is_staging: {type: boolean, description: Part of a backlog has arrived. It is merged when the rest has.}
+        is_archive_available:
+          type: boolean
+          description: False if this hub's archive node for the store is down or empty. `archived_position` is then 0.
     Balance:
       type: object
       required: [kind, balance, debt, held]

@@ -2,17 +2,19 @@
 
 /**
  * @typedef {{store: number, mode: string, merged_position: number, archived_position: number,
- *     open_claim_count: number, is_retired: boolean}} Store
+ *     open_claim_count: number, is_retired: boolean, is_staging: boolean, is_archive_available: boolean}} Store
  * @typedef {{store: number, silence_ms: number, gateway_hub: ?number, reported_position: number}} Link
  * @typedef {{sku: string, name: string, unit: string, on_hand: number, debt: number, sold: number, held: number,
- *     pool: number, compensated: number, oversell_limit: number, blocked: boolean}} Item
- * @typedef {{store: number, held: number, mode: string, has_applied_directives: boolean}} Slice
+ *     exclusive_pool: number, unlocated: number, compensated: number, oversell_limit: number, blocked: boolean}} Item
+ * @typedef {{store: number, held: number, exclusive: number, stock: ?number, mode: string,
+ *     has_applied_directives: boolean}} Slice
  * @typedef {{id: number, kind: string, gift_card_id?: string,
  *     sku?: string, account?: string, store: number, quantity: number, action: string,
  *     recorded_at: string}} Compensation
  * @typedef {{id: number, store: number, state: string, supplier?: string, amount?: number,
  *     compensation?: Compensation, attempt_count: number, detail: string, recorded_at: string,
- *     revision: number, is_resolved: boolean}} ExternalAction
+ *     revision: number, is_resolved: boolean, idempotency_key: string, till?: string, sequence?: number,
+ *     reference?: string}} ExternalAction
  */
 
 const TOKEN_KEY = 'escrow-token';
@@ -84,6 +86,21 @@ export class LedgerReader {
   read(path, parameters = {}) {
     const query = new URLSearchParams(this.isStale ? {...parameters, consistency: 'stale'} : parameters);
     return sendRequest('GET', `${path}?${query}`);
+  }
+
+  /**
+   * Returns null for a 404.
+   * @param {string} path
+   */
+  async readOptional(path) {
+    try {
+      return await this.read(path);
+    } catch (error) {
+      if (error instanceof ApiError && error.status === 404) {
+        return null;
+      }
+      throw error;
+    }
   }
 
   /**

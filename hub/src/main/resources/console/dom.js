@@ -7,7 +7,7 @@
  * @typedef {{title: string, getCell: (row: Row) => Content, isNumber?: boolean}} Column
  */
 
-const MAX_ROW_COUNT = 200;
+export const MAX_ROW_COUNT = 200;
 
 /** @param {string} id */
 export function getElement(id) {
@@ -27,22 +27,6 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
-/**
- * Replaces an element's content unless it is equal, which keeps the focus and the selection across refreshes.
- * @param {string} id @param {...Node} children
- */
-export function setContent(id, ...children) {
-  const element = getElement(id);
-  const isEqual =
-    element.childNodes.length === children.length &&
-    children.every((child, index) => child.isEqualNode(element.childNodes[index]));
-  if (!isEqual) {
-    const scrollTop = element.querySelector('.scroll')?.scrollTop ?? 0;
-    element.replaceChildren(...children);
-    element.querySelector('.scroll')?.scrollTo(0, scrollTop);
-  }
-}
-
 /** @param {string} formId @param {(fields: Record<string, string>) => void} handleFields */
 export function addSubmitListener(formId, handleFields) {
   const form = /** @type {HTMLFormElement} */ (getElement(formId));
@@ -56,7 +40,7 @@ export function addSubmitListener(formId, handleFields) {
 /** @param {string} label @param {() => void} handleClick */
 export function createButton(label, handleClick) {
   const button = createElement('button', '', label);
-  button.addEventListener('click', handleClick);
+  button.onclick = handleClick;
   return button;
 }
 
@@ -88,31 +72,32 @@ export function createFigures(figures) {
 /**
  * @template Row
  * @param {Row[]} rows @param {string} emptyText @param {Column<Row>[]} columns
+ * @param {(row: Row) => string | number} [getKey] identifies a row across refreshes; required if it has a button
  */
-export function createTable(rows, emptyText, columns) {
+export function createTable(rows, emptyText, columns, getKey = () => '') {
   if (rows.length === 0) {
     return createElement('p', 'note', emptyText);
   }
-  /** @param {string} tag @param {(column: Column<Row>) => Content} getContent */
-  const createRow = (tag, getContent) =>
-    createElement(
-      'tr',
-      '',
-      ...columns.map((column) => createElement(tag, column.isNumber ? 'number' : '', getContent(column))),
-    );
-  const shownRows = rows.slice(0, MAX_ROW_COUNT).map((row) => createRow('td', (column) => column.getCell(row)));
+  /** @param {string} tag @param {Column<Row>} column @param {Content} content */
+  const createCell = (tag, column, content) => {
+    const cell = createElement(tag, column.isNumber ? 'number' : '', content);
+    cell.dataset.title = column.title;
+    return cell;
+  };
+  const header = createElement('tr', '', ...columns.map((column) => createCell('th', column, column.title)));
+  const shownRows = rows.slice(0, MAX_ROW_COUNT).map((row) => {
+    const element = createElement('tr', '', ...columns.map((column) => createCell('td', column, column.getCell(row))));
+    element.dataset.key = String(getKey(row));
+    return element;
+  });
   const table = createElement(
     'table',
     '',
-    createElement(
-      'thead',
-      '',
-      createRow('th', (column) => column.title),
-    ),
+    createElement('thead', '', header),
     createElement('tbody', '', ...shownRows),
   );
   const omission = `Showing the first ${MAX_ROW_COUNT} of ${formatNumber(rows.length)} rows.`;
-  return rows.length > MAX_ROW_COUNT ? createElement('div', '', table, createElement('p', 'note', omission)) : table;
+  return createElement('div', '', table, rows.length > MAX_ROW_COUNT ? createElement('p', 'note', omission) : '');
 }
 
 /** @param {number} value */
@@ -128,6 +113,21 @@ export function formatCompact(value) {
 /** @param {string} isoTime */
 export function formatTime(isoTime) {
   return isoTime.slice(0, 19).replace('T', ' ');
+}
+
+export function formatCurrentTime() {
+  return `${formatTime(new Date().toISOString())} UTC`;
+}
+
+/** @param {number} ratio */
+export function formatPercent(ratio) {
+  return ratio.toLocaleString('en-US', {style: 'percent', minimumFractionDigits: 1});
+}
+
+/** @param {number} quantity @param {string | undefined} unit an item's `unit`, if it is known */
+export function formatQuantity(quantity, unit) {
+  const suffix = {gram: ' g', each: Math.abs(quantity) === 1 ? ' unit' : ' units'}[unit ?? ''];
+  return formatNumber(quantity) + (suffix ?? '');
 }
 
 /** @param {number} durationMs */

@@ -10,22 +10,31 @@ import {
   createProgress,
   createTable,
   formatNumber,
+  formatQuantity,
   getElement,
-  setContent,
   sumRows,
 } from './dom.js';
+import {setContent} from './patch.js';
 
 /** @typedef {import('./api.js').Item} Item */
 /** @typedef {import('./api.js').Slice} Slice */
+
+const RATE_WINDOW_MS = 60_000;
+
+/** @type {import('./dom.js').Column<{sku: string, name: string}>[]} */
+export const ITEM_COLUMNS = [
+  {title: 'SKU', getCell: (item) => createButton(item.sku, () => watchItem(item.sku))},
+  {title: 'Name', getCell: (item) => item.name},
+];
 
 /** @type {?string} */
 let watchedSku = null;
 
 /**
- * The watched item's previous reading, from which its sales rate follows.
- * @type {?{sold: number, timeMs: number}}
+ * The watched item's recent readings, oldest first, from which its sales rate follows.
+ * @type {{sold: number, timeMs: number}[]}
  */
-let previousReading = null;
+let readings = [];
 
 /** @type {() => void} */
 let requestRefresh;
@@ -39,8 +48,9 @@ export function initializeItems(refresh) {
 /** @param {string} sku */
 function watchItem(sku) {
   watchedSku = sku;
-  previousReading = null;
+  readings = [];
   /** @type {HTMLFormElement} */ (getElement('item-form')).sku.value = sku;
+  getElement('item-form').scrollIntoView({block: 'nearest'});
   requestRefresh();
 }
 
@@ -65,36 +75,43 @@ export async function refreshWatchedItem(reader) {
   }
 }
 
-/** @param {Item} item */
+/**
+ * A void lowers `sold`, so only its increases count.
+ * @param {Item} item
+ */
 function measureSalesRate(item) {
-  const previous = previousReading;
   const timeMs = performance.now();
-  previousReading = {sold: item.sold, timeMs};
-  return previous === null ? '…' : Math.round((1000 * (item.sold - previous.sold)) / (timeMs - previous.timeMs));
+  readings = [...readings.filter((reading) => timeMs - reading.timeMs < RATE_WINDOW_MS), {sold: item.sold, timeMs}];
+  const increases = readings.slice(1).map((reading, index) => Math.max(0, reading.sold - readings[index].sold));
+  const ratePerMinute = (60_000 * sumRows(increases, (increase) => increase)) / (timeMs - readings[0].timeMs);
+  return increases.length === 0 ? '…' : formatQuantity(Number(ratePerMinute.toPrecision(2)), item.unit);
 }
 
 /** @param {Item} item @param {Slice[]} slices */
 function renderItem(item, slices) {
   const holders = slices.filter((slice) => slice.held > 0).sort((first, second) => second.held - first.held);
   const total = item.sold + item.on_hand;
-  const unit = item.unit === 'gram' ? 'grams' : 'units';
+  const partitionedHeld = sumRows(holders, (slice) => (slice.mode === 'partitioned' ? slice.held : 0));
+  /** @param {number} quantity */
+  const formatStock = (quantity) => formatQuantity(quantity, item.unit);
   setContent(
     'item',
     createElement('h3', '', `${item.sku} · ${item.name}${item.blocked ? ' · blocked' : ''}`),
     createProgress(item.sold, total),
-    createElement('p', 'note', `${formatNumber(item.sold)} of ${formatNumber(total)} ${unit} sold`),
+    createElement('p', 'note', `${formatNumber(item.sold)} of ${formatStock(total)} sold`),
     createElement(
       'dl',
       'figures',
       ...createFigures({
-        'On hand': item.on_hand,
-        Pool: item.pool,
-        'Held, live': sumRows(holders, (slice) => (slice.mode === 'partitioned' ? 0 : slice.held)),
-        'Held, partitioned': sumRows(holders, (slice) => (slice.mode === 'partitioned' ? slice.held : 0)),
-        'Sold a second': measureSalesRate(item),
-        'Oversell limit': item.oversell_limit,
-        Compensated: item.compensated,
-        Debt: item.debt,
+        'On hand': formatStock(item.on_hand),
+        Unlocated: formatStock(item.unlocated),
+        'Held, live': formatStock(item.held - partitionedHeld),
+        'Held, partitioned': formatStock(partitionedHeld),
+        Pool: formatStock(item.exclusive_pool),
+        'Sold a minute': measureSalesRate(item),
+        'Oversell limit': formatStock(item.oversell_limit),
+        Compensated: formatStock(item.compensated),
+        Debt: formatStock(item.debt),
       }),
     ),
     createElement(
@@ -104,7 +121,9 @@ function renderItem(item, slices) {
         {title: 'Store', getCell: (slice) => String(slice.store)},
         {title: 'Mode', getCell: (slice) => createBadge(slice.mode)},
         {title: 'Directives', getCell: (slice) => (slice.has_applied_directives ? 'applied' : 'in flight')},
-        {title: 'Held', getCell: (slice) => slice.held, isNumber: true},
+        {title: 'Record', getCell: (slice) => (slice.stock === null ? '' : formatStock(slice.stock)), isNumber: true},
+        {title: 'Exclusive', getCell: (slice) => formatStock(slice.exclusive), isNumber: true},
+        {title: 'Held', getCell: (slice) => formatStock(slice.held), isNumber: true},
       ]),
     ),
   );
@@ -117,13 +136,14 @@ export async function refreshStockAtRisk(reader) {
   /** @param {Item} item */
   const getUnitsAtRisk = (item) => Math.max(0, item.held - item.on_hand);
   items.sort((first, second) => getUnitsAtRisk(second) - getUnitsAtRisk(first));
-  const table = createTable(items, 'Every slice is backed by stock.', [
-    {title: 'SKU', getCell: (item) => createButton(item.sku, () => watchItem(item.sku))},
-    {title: 'Name', getCell: (item) => item.name},
-    {title: 'On hand', getCell: (item) => item.on_hand, isNumber: true},
-    {title: 'Held', getCell: (item) => item.held, isNumber: true},
-    {title: 'At risk', getCell: getUnitsAtRisk, isNumber: true},
-  ]);
+  /** @type {import('./dom.js').Column<Item>[]} */
+  const columns = [
+    ...ITEM_COLUMNS,
+    {title: 'On hand', getCell: (item) => formatQuantity(item.on_hand, item.unit), isNumber: true},
+    {title: 'Held', getCell: (item) => formatQuantity(item.held, item.unit), isNumber: true},
+    {title: 'At risk', getCell: (item) => formatQuantity(getUnitsAtRisk(item), item.unit), isNumber: true},
+  ];
+  const table = createTable(items, 'Every slice is backed by stock.', columns, (item) => item.sku);
   const omission = createElement('p', 'note', `Only ${formatNumber(items.length)} of the items at risk were ranked.`);
   setContent('risk-table', table, ...(next === null ? [] : [omission]));
 }

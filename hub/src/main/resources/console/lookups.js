@@ -1,65 +1,121 @@
-// The look-ups of an account and of an operation.
+// The look-ups of an account and of an operation. They are not refreshed, so each result has its subject and its time.
 
 import {describeError} from './api.js';
-import {addSubmitListener, createElement, createFigures, createTable, formatTime, setContent} from './dom.js';
+import {
+  MAX_ROW_COUNT,
+  addSubmitListener,
+  createBadge,
+  createElement,
+  createFigures,
+  createTable,
+  formatCurrentTime,
+  formatTime,
+} from './dom.js';
+import {formatItem, formatItemQuantity, loadLabels} from './labels.js';
+import {setContent} from './patch.js';
 
+/** @typedef {import('./api.js').LedgerReader} LedgerReader */
 /** @typedef {{sku: string, quantity: number, unit_price?: number}} Line */
 
-const OMITTED_FIELDS = ['store', 'till', 'sequence', 'lines', 'recorded_at', 'complete_through', 'pruned_through'];
+const OMITTED_FIELDS = ['store', 'till', 'sequence', 'recorded_at', 'complete_through', 'pruned_through'];
+const LINE_TITLES = {lines: 'Item', found_lines: 'Found item', pending_lines: 'Unknown item'};
 
-/** @param {() => import('./api.js').LedgerReader} getReader */
+/**
+ * The latest look-up of each panel. The response to an earlier one is dropped.
+ * @type {Map<string, Promise<Node[]>>}
+ */
+const latestLookups = new Map();
+
+/** @param {() => LedgerReader} getReader */
 export function initializeLookups(getReader) {
   addSubmitListener('account-form', ({account}) =>
-    showResult('account', getReader(), `/v1/accounts/${account}`, describeAccount),
+    showResult('account', `Account ${account}`, getReader(), (reader) => describeAccount(reader, account)),
   );
   addSubmitListener('operation-form', ({store, till, sequence}) =>
-    showResult(
-      'operation',
-      getReader(),
-      `/v1/stores/${store}/operations/${encodeURIComponent(till)}/${sequence}`,
-      describeOperation,
+    showResult('operation', `Store ${store}, till ${till}, sequence ${sequence}`, getReader(), (reader) =>
+      describeOperation(reader, `/v1/stores/${store}/operations/${encodeURIComponent(till)}/${sequence}`),
     ),
   );
 }
 
 /**
- * @param {string} id @param {import('./api.js').LedgerReader} reader @param {string} path
- * @param {(document: any) => Node[]} describeDocument
+ * @param {string} id @param {string} subject @param {LedgerReader} reader
+ * @param {(reader: LedgerReader) => Promise<Node[]>} readContent
  */
-async function showResult(id, reader, path, describeDocument) {
-  try {
+async function showResult(id, subject, reader, readContent) {
+  setContent(id, createElement('h3', '', subject), createElement('p', 'note', 'Reading…'));
+  const lookup = readContent(reader).catch((error) => [createElement('p', 'error', describeError(error))]);
+  latestLookups.set(id, lookup);
+  const content = await lookup;
+  if (latestLookups.get(id) === lookup) {
     const warning = reader.isStale ? [createElement('p', 'error', 'This result may be out of date.')] : [];
-    setContent(id, ...describeDocument(await reader.read(path)), ...warning);
-  } catch (error) {
-    setContent(id, createElement('p', 'error', describeError(error)));
+    const time = createElement('p', 'note', `Read at ${formatCurrentTime()}. It is not refreshed.`);
+    setContent(id, createElement('h3', '', subject), time, ...warning, ...content);
   }
 }
 
-/** @param {{account: string, balance: number, debt: number, held: number}} account */
-function describeAccount(account) {
-  const figures = {Account: account.account, Balance: account.balance, Debt: account.debt, Held: account.held};
+/** @param {LedgerReader} reader @param {string} account */
+async function describeAccount(reader, account) {
+  const {balance, debt, held} = await reader.read(`/v1/accounts/${account}`);
+  const figures = {Points: balance, 'Points owed': debt, 'Points held by stores': held};
   return [createElement('dl', 'figures', ...createFigures(figures))];
 }
 
-/** @param {{recorded_at: string, lines?: Line[]}} operation */
-function describeOperation(operation) {
-  const fields = Object.entries(operation)
-    .filter(([name]) => !OMITTED_FIELDS.includes(name))
-    .map(([name, value]) => [
-      name.replaceAll('_', ' '),
-      typeof value === 'object' ? JSON.stringify(value) : `${value}`,
-    ]);
-  const figures = {...Object.fromEntries(fields), 'time (UTC)': formatTime(operation.recorded_at)};
+/** @param {LedgerReader} reader @param {string} path */
+async function describeOperation(reader, path) {
+  const {voided_sale: voidedSale, ...operation} = await reader.read(path);
+  const saleVoid = operation.type === 'sale' ? await reader.readOptional(`${path}/void`) : null;
+  const content = await describeFields(reader, {...operation, 'time (UTC)': formatTime(operation.recorded_at)});
+  // A hub node of release 0.1.0 answers with the sale itself.
+  if (saleVoid?.type === 'void') {
+    const text = ` by till ${saleVoid.till}, sequence ${saleVoid.sequence}, at ${formatTime(saleVoid.recorded_at)} UTC.`;
+    const notice = createElement(
+      'p',
+      'error',
+      createBadge('voided'),
+      text,
+      ' Its goods, points and payment are reversed.',
+    );
+    return [notice, createElement('div', 'reversed', ...content)];
+  }
+  return voidedSale
+    ? [...content, createElement('h3', '', 'The voided sale'), ...(await describeFields(reader, voidedSale))]
+    : content;
+}
+
+/** @param {LedgerReader} reader @param {Record<string, any>} fields */
+async function describeFields(reader, fields) {
+  const figures = Object.entries(fields)
+    .filter(([name]) => !OMITTED_FIELDS.includes(name) && !(name in LINE_TITLES))
+    .map(([name, value]) => [name.replaceAll('_', ' '), formatValue(value)]);
+  const tables = Object.entries(LINE_TITLES)
+    .filter(([name]) => fields[name]?.length > 0)
+    .map(([name, title]) => describeLines(reader, title, fields[name]));
   return [
-    createElement('dl', 'figures', ...createFigures(figures)),
-    createElement(
-      'div',
-      'scroll',
-      createTable(operation.lines ?? [], 'No lines.', [
-        {title: 'SKU', getCell: (line) => line.sku},
-        {title: 'Quantity', getCell: (line) => line.quantity, isNumber: true},
-        {title: 'Unit price', getCell: (line) => line.unit_price ?? '', isNumber: true},
-      ]),
-    ),
+    createElement('dl', 'figures', ...createFigures(Object.fromEntries(figures))),
+    ...(await Promise.all(tables)),
   ];
+}
+
+/** @param {unknown} value a scalar, or an object of scalars */
+function formatValue(value) {
+  return value instanceof Object
+    ? Object.entries(value)
+        .map((entry) => entry.join(' '))
+        .join(', ')
+    : String(value);
+}
+
+/** @param {LedgerReader} reader @param {string} title @param {Line[]} lines */
+async function describeLines(reader, title, lines) {
+  await loadLabels(
+    reader,
+    lines.slice(0, MAX_ROW_COUNT).map((line) => line.sku),
+  );
+  const table = createTable(lines, '', [
+    {title, getCell: (line) => formatItem(line.sku)},
+    {title: 'Quantity', getCell: (line) => formatItemQuantity(line.sku, line.quantity), isNumber: true},
+    {title: 'Price, minor units', getCell: (line) => line.unit_price ?? '', isNumber: true},
+  ]);
+  return createElement('div', 'scroll', table);
 }

@@ -1,10 +1,12 @@
 // Signs the operator in, and refreshes every panel, one refresh at a time.
 
 import {ApiError, LedgerReader, deleteToken, describeError, hasToken, saveToken, sendRequest} from './api.js';
-import {addSubmitListener, createFigures, createWarningCount, formatTime, getElement, setContent} from './dom.js';
+import {addSubmitListener, createFigures, createWarningCount, formatCurrentTime, getElement} from './dom.js';
+import {setContent} from './patch.js';
 import {initializeItems, refreshStockAtRisk, refreshWatchedItem} from './items.js';
 import {initializeLookups} from './lookups.js';
 import {initializeRecords, refreshActions, refreshCompensations} from './records.js';
+import {initializeRefusals, refreshRefusals} from './refusals.js';
 import {initializeStores, refreshStores} from './stores.js';
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -51,6 +53,7 @@ async function refreshPanels() {
     refreshWatchedItem(reader),
     refreshStockAtRisk(reader),
     refreshCompensations(reader),
+    refreshRefusals(reader),
   ]);
   // No panel may still be reading when a failure lets the next refresh begin.
   await Promise.allSettled(refreshes);
@@ -66,7 +69,7 @@ async function refreshPanels() {
     }),
   );
   getElement('node-status').textContent =
-    `${status.node} · ${status.shard_count} shards · updated ${formatTime(new Date().toISOString())} UTC`;
+    `${status.node} · ${status.shard_count} shards · updated ${formatCurrentTime()}`;
   showBanner(reader.isStale ? STALE_WARNING : '');
 }
 
@@ -103,6 +106,7 @@ getElement('sign-out').addEventListener('click', () => {
 initializeStores();
 initializeItems(requestRefresh);
 initializeRecords(requestRefresh);
+initializeRefusals(requestRefresh);
 initializeLookups(() => reader);
 showCurrentView();
 requestRefresh();

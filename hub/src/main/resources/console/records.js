@@ -1,7 +1,9 @@
 // Compensations, and the external actions that are not done.
 
 import {describeError, sendRequest} from './api.js';
-import {createBadge, createButton, createElement, createTable, formatNumber, formatTime, setContent} from './dom.js';
+import {createBadge, createButton, createElement, createTable, formatNumber, formatTime} from './dom.js';
+import {formatItem, formatItemQuantity, loadLabels} from './labels.js';
+import {setContent} from './patch.js';
 
 /** @typedef {import('./api.js').Compensation} Compensation */
 /** @typedef {import('./api.js').ExternalAction} ExternalAction */
@@ -29,6 +31,10 @@ export async function refreshCompensations(reader) {
     compensations = [...page.compensations.reverse(), ...compensations].slice(0, MAX_COMPENSATION_COUNT);
     compensationCursor = page.cursor;
   });
+  await loadLabels(
+    reader,
+    compensations.flatMap((compensation) => compensation.sku ?? []),
+  );
   setContent(
     'compensation-table',
     createTable(compensations, 'No overrun has occurred.', [
@@ -36,7 +42,7 @@ export async function refreshCompensations(reader) {
       {title: 'Item or account', getCell: describeSubject},
       {title: 'Store', getCell: (compensation) => String(compensation.store)},
       {title: 'Action', getCell: (compensation) => compensation.action.replace('_', ' ')},
-      {title: 'Quantity', getCell: (compensation) => compensation.quantity, isNumber: true},
+      {title: 'Quantity', getCell: describeQuantity, isNumber: true},
     ]),
   );
 }
@@ -46,7 +52,14 @@ function describeSubject(compensation) {
   if (compensation.kind === 'gift_card') {
     return `gift card ${compensation.gift_card_id}`;
   }
-  return compensation.sku ?? `account ${compensation.account}`;
+  return compensation.sku ? formatItem(compensation.sku) : `account ${compensation.account}`;
+}
+
+/** @param {Compensation} compensation */
+function describeQuantity({kind, sku, quantity}) {
+  return sku
+    ? formatItemQuantity(sku, quantity)
+    : `${formatNumber(quantity)} ${kind === 'points' ? 'points' : 'minor units'}`;
 }
 
 /** @param {import('./api.js').LedgerReader} reader */
@@ -58,18 +71,21 @@ export async function refreshActions(reader) {
     ),
   );
   const actions = pages.flatMap((page) => page.external_actions);
+  /** @type {import('./dom.js').Column<ExternalAction>[]} */
+  const columns = [
+    {title: 'Id', getCell: (action) => String(action.id)},
+    {title: 'State', getCell: (action) => createBadge(action.state)},
+    {title: 'Time (UTC)', getCell: (action) => formatTime(action.recorded_at)},
+    {title: 'Origin', getCell: describeOrigin},
+    {title: 'Action', getCell: describeAction},
+    {title: 'Idempotency key', getCell: (action) => createElement('code', '', action.idempotency_key)},
+    {title: 'Attempts', getCell: (action) => action.attempt_count, isNumber: true},
+    {title: 'Last result', getCell: (action) => action.detail},
+    {title: 'Operator', getCell: createActionButtons},
+  ];
   setContent(
     'action-table',
-    createTable(actions, 'Every external action is done or resolved.', [
-      {title: 'Id', getCell: (action) => String(action.id)},
-      {title: 'State', getCell: (action) => createBadge(action.state)},
-      {title: 'Time (UTC)', getCell: (action) => formatTime(action.recorded_at)},
-      {title: 'Store', getCell: (action) => String(action.store)},
-      {title: 'Action', getCell: describeAction},
-      {title: 'Attempts', getCell: (action) => action.attempt_count, isNumber: true},
-      {title: 'Last result', getCell: (action) => action.detail},
-      {title: 'Operator', getCell: createActionButtons},
-    ]),
+    createTable(actions, 'Every external action is done or resolved.', columns, ({id}) => id),
   );
 }
 
@@ -81,13 +97,24 @@ function describeAction(action) {
 }
 
 /** @param {ExternalAction} action */
+function describeOrigin(action) {
+  const identity = action.compensation ? '' : `, till ${action.till}, sequence ${action.sequence}`;
+  return `Store ${action.store}${identity}${action.reference ? `, reference ${action.reference}` : ''}`;
+}
+
+/** @param {ExternalAction} action @param {string} question */
+function createDialogText(action, question) {
+  return `${describeAction(action)}\n${describeOrigin(action)}\nIdempotency key ${action.idempotency_key}\n\n${question}`;
+}
+
+/** @param {ExternalAction} action */
 function createActionButtons(action) {
   if (action.state === 'pending') {
     return '';
   }
   return createElement(
     'div',
-    '',
+    'buttons',
     createButton('Retry', () => retryAction(action)),
     createButton('Mark done', () => resolveAction(action, 'done')),
     createButton('Abandon', () => resolveAction(action, 'failed')),
@@ -97,7 +124,7 @@ function createActionButtons(action) {
 /** @param {ExternalAction} action */
 function retryAction(action) {
   const warning = action.state === 'in_doubt' ? ' If the receiver has already run it, it will run twice.' : '';
-  if (confirm(`Send action ${action.id} again?${warning}`)) {
+  if (confirm(createDialogText(action, `Send action ${action.id} again?${warning}`))) {
     changeAction(action, 'retry', {});
   }
 }
@@ -105,7 +132,7 @@ function retryAction(action) {
 /** @param {ExternalAction} action @param {string} state */
 function resolveAction(action, state) {
   const claim = state === 'done' ? 'The receiver has run' : 'The receiver has not run, and will not be sent,';
-  const note = prompt(`${claim} action ${action.id}. Optional note:`);
+  const note = prompt(createDialogText(action, `${claim} action ${action.id}. Optional note:`));
   if (note !== null) {
     changeAction(action, 'resolve', {state, note: note || undefined});
   }

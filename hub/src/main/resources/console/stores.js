@@ -11,9 +11,9 @@ import {
   formatDuration,
   getElement,
   getInput,
-  setContent,
   sumRows,
 } from './dom.js';
+import {setContent} from './patch.js';
 
 /** @typedef {import('./api.js').Store & {link?: import('./api.js').Link}} StoreRow */
 
@@ -21,6 +21,9 @@ const MODE_ORDER = ['recovery', 'partitioned', 'connected', 'retired'];
 const MAX_LARGE_CELL_COUNT = 150;
 const MAX_RANGE_COUNT = 12;
 const CONTACT_TIMEOUT_MS = 3000;
+
+/** One part of a backlog may take this long over a slow link. */
+const STAGING_TIMEOUT_MS = 30_000;
 
 /** A connected store with a larger backlog is still uploading the history of a cut. */
 const MAX_STEADY_BACKLOG = 1000;
@@ -58,11 +61,10 @@ export async function refreshStores(reader) {
     reader.readPages('/v1/stores', '0', (page) => ledgerStores.push(...page.stores)),
   ]);
   const linkByStore = new Map(links.map((link) => [link.store, link]));
-  stores = ledgerStores.map((store) => ({
-    ...store,
-    mode: store.is_retired ? 'retired' : store.mode,
-    link: linkByStore.get(store.store),
-  }));
+  stores = ledgerStores.map((store) => {
+    const link = linkByStore.get(store.store);
+    return {...store, link, mode: getDisplayedMode(store, link)};
+  });
   updatePeakBacklogs();
   renderGrid();
   renderRanges();
@@ -72,8 +74,20 @@ export async function refreshStores(reader) {
     'In recovery': countStores('recovery'),
     Partitioned: createWarningCount(countStores('partitioned')),
     'Events to merge': formatCompact(sumRows(stores, getMergeBacklog)),
-    'Events to archive': formatCompact(sumRows(stores, getArchiveBacklog)),
+    'Events to archive': `${stores.every(isArchiveBacklogKnown) ? '' : '≥ '}${formatCompact(sumRows(stores, getArchiveBacklog))}`,
   };
+}
+
+/**
+ * The ledger calls a store partitioned until its whole backlog has arrived.
+ * @param {import('./api.js').Store} store @param {import('./api.js').Link} [link]
+ */
+function getDisplayedMode(store, link) {
+  if (store.is_retired) {
+    return 'retired';
+  }
+  const isSendingBacklog = store.is_staging && link?.gateway_hub && link.silence_ms < STAGING_TIMEOUT_MS;
+  return store.mode === 'partitioned' && isSendingBacklog ? 'recovery' : store.mode;
 }
 
 /** @param {string} mode */
@@ -96,7 +110,17 @@ function getMergeBacklog(store) {
 
 /** @param {StoreRow} store */
 function getArchiveBacklog(store) {
-  return getKnownPosition(store) - store.archived_position;
+  return store.is_archive_available ? getKnownPosition(store) - store.archived_position : 0;
+}
+
+/** @param {StoreRow} store */
+function isArchiveBacklogKnown(store) {
+  return store.is_archive_available || getKnownPosition(store) === 0;
+}
+
+/** @param {StoreRow} store */
+function describeArchiveBacklog(store) {
+  return isArchiveBacklogKnown(store) ? describeBacklog(store, getArchiveBacklog(store)) : 'unknown';
 }
 
 /** @param {StoreRow} store */
@@ -138,7 +162,9 @@ function renderRanges() {
     ...['partitioned', 'recovery', 'connected'].flatMap((mode) => {
       const matching = stores.filter((store) => store.mode === mode);
       const silenceMs = Math.max(0, ...matching.map(getSilenceMs));
-      const silence = mode === 'partitioned' && silenceMs > 0 ? `, silent for up to ${formatDuration(silenceMs)}` : '';
+      const qualifier = matching.every((store) => store.link?.gateway_hub) ? '' : ' or longer';
+      const silence =
+        mode === 'partitioned' && silenceMs > 0 ? `, silent for up to ${formatDuration(silenceMs)}${qualifier}` : '';
       const ranges = formatRanges(matching.map((store) => store.store));
       return matching.length === 0 ? [] : [createElement('p', '', createBadge(mode), ` ${ranges}${silence}`)];
     }),
@@ -192,7 +218,7 @@ function renderTable() {
       {title: 'Mode', getCell: (store) => createBadge(store.mode)},
       {title: 'Last contact', getCell: formatContact},
       {title: 'To merge', getCell: (store) => describeBacklog(store, getMergeBacklog(store)), isNumber: true},
-      {title: 'To archive', getCell: (store) => describeBacklog(store, getArchiveBacklog(store)), isNumber: true},
+      {title: 'To archive', getCell: describeArchiveBacklog, isNumber: true},
       {title: 'Unsettled', getCell: (store) => store.open_claim_count, isNumber: true},
       {title: 'Recovery', getCell: createRecoveryProgress},
     ]),

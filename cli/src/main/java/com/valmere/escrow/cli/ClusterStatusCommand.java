@@ -2,6 +2,7 @@ package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.NodeStatus;
+import com.valmere.escrow.cluster.config.TokenName;
 import com.valmere.escrow.cluster.local.LocalCluster;
 import com.valmere.escrow.cluster.process.NodeProcesses;
 import com.valmere.escrow.cluster.proxy.Cut;
@@ -26,7 +27,11 @@ final class ClusterStatusCommand extends BaseCommand {
     private static final String ROW_FORMAT = "%-14s %-8s %-13s %-12s %s%n";
 
     private record ClusterStatus(
-            String adminToken, Map<Integer, String> tillTokens, List<NodeStatus> nodes, List<Cut> cuts) {}
+            String adminToken,
+            String readToken,
+            Map<Integer, String> tillTokens,
+            List<NodeStatus> nodes,
+            List<Cut> cuts) {}
 
     @Mixin
     private DirectoryOption directory;
@@ -45,7 +50,8 @@ final class ClusterStatusCommand extends BaseCommand {
             if (isJson) {
                 Map<Integer, String> tillTokens = new TreeMap<>();
                 client.getDeployment().getStores().forEach(store -> tillTokens.put(store, client.getTillToken(store)));
-                printJson(new ClusterStatus(client.getAdminToken(), tillTokens, nodes, cuts));
+                String readToken = directory.getDirectory().readSecrets().getToken(TokenName.READ);
+                printJson(new ClusterStatus(client.getAdminToken(), readToken, tillTokens, nodes, cuts));
             } else {
                 printTable(nodes, cuts);
             }

@@ -63,7 +63,7 @@ class OpenApiTest {
 
     private void checkTillWrites() {
         Map<String, ?> lines = Map.of("lines", List.of(Map.of("sku", sku, "quantity", 2, "unit_price", 149)));
-        Map<String, ?> original = Map.of("store", STORE, "till", till.getName(), "sequence", 1);
+        Map<String, ?> original = Map.of("store", STORE, "till", till.getName(), "sequence", 2);
         checkWrite(
                 "/v1/sales",
                 Map.of(
@@ -79,7 +79,7 @@ class OpenApiTest {
                         "R-1"),
                 201);
         checkWrite("/v1/sales", lines, 201);
-        checkWrite("/v1/voids", Map.of("original", Map.of("till", till.getName(), "sequence", 2)), 201);
+        checkWrite("/v1/voids", Map.of("original", Map.of("till", till.getName(), "sequence", 1)), 201);
         checkWrite("/v1/returns", Map.of("lines", lines.get("lines"), "original", original, "restock", false), 201);
         checkWrite("/v1/deliveries", lines, 201);
         checkWrite("/v1/write-offs", lines, 201);

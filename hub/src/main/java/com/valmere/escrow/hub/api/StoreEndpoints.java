@@ -4,7 +4,6 @@ import com.valmere.escrow.hub.ledger.Generations;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.hub.wire.LinkView;
 import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.Page;
@@ -13,10 +12,13 @@ import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.hub.wire.StoreSliceView;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -26,6 +28,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -48,7 +51,9 @@ final class StoreEndpoints {
             boolean isReclaimable,
             boolean isRetiring,
             boolean isRetired,
-            boolean isReplaying) {}
+            boolean isReplaying,
+            boolean isStaging,
+            boolean isArchiveAvailable) {}
 
     record Slice(String sku, long held) {}
 
@@ -65,11 +70,17 @@ final class StoreEndpoints {
 
     record LinkPage(List<Link> links, @Nullable Integer next) {}
 
+    private final EventLoop loop;
     private final Shards shards;
     private final LedgerRouter router;
     private final Supplier<CompletableFuture<Int2LongMap>> archivedPositions;
 
-    StoreEndpoints(Shards shards, LedgerRouter router, Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
+    StoreEndpoints(
+            EventLoop loop,
+            Shards shards,
+            LedgerRouter router,
+            Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
+        this.loop = loop;
         this.shards = shards;
         this.router = router;
         this.archivedPositions = archivedPositions;
@@ -137,6 +148,8 @@ final class StoreEndpoints {
     }
 
     private List<Store> combineShards(List<QueryResult> results, Int2LongMap positions, int limit) {
+        Set<Integer> archiveShards =
+                positions.keySet().intStream().mapToObj(this::getHomeShard).collect(Collectors.toSet());
         return results.stream()
                 .flatMap(result -> result.getSessionsList().stream())
                 .collect(Collectors.groupingBy(SessionView::getStore, TreeMap::new, Collectors.toList()))
@@ -144,11 +157,17 @@ final class StoreEndpoints {
                 .stream()
                 .limit(limit)
                 .map(entry -> combineSessions(
-                        entry.getValue(), positions.get(entry.getKey().intValue())))
+                        entry.getValue(),
+                        positions.get(entry.getKey().intValue()),
+                        archiveShards.contains(getHomeShard(entry.getKey()))))
                 .toList();
     }
 
-    private Store combineSessions(List<SessionView> sessions, long archivedPosition) {
+    private int getHomeShard(int store) {
+        return Keys.getHomeShard(store, shards.count());
+    }
+
+    private Store combineSessions(List<SessionView> sessions, long archivedPosition, boolean isArchiveAvailable) {
         // While a store is being opened, some shards have no session for it.
         boolean isOpenAtAllShards = sessions.size() == shards.count();
         Mode mode = sessions.stream()
@@ -178,7 +197,9 @@ final class StoreEndpoints {
                 sessions.stream().anyMatch(SessionView::getIsReclaimable),
                 !isRetired && sessions.stream().anyMatch(session -> session.getIsRetiring() || session.getIsRetired()),
                 isRetired,
-                sessions.stream().anyMatch(SessionView::getIsReplaying));
+                sessions.stream().anyMatch(SessionView::getIsReplaying),
+                sessions.stream().anyMatch(session -> session.getCursor() > session.getMergedPosition()),
+                isArchiveAvailable);
     }
 
     private CompletableFuture<HttpResponse> openStore(HttpRequest request) {
@@ -222,20 +243,36 @@ final class StoreEndpoints {
     }
 
     private CompletableFuture<HttpResponse> listLinks(HttpRequest request) {
-        return shards.callAll(router::listLinks).thenApply(lists -> {
+        return shards.callAll(this::readLinks).thenApply(lists -> {
             Map<Integer, Link> links = new TreeMap<>();
-            for (LinkList list : lists) {
-                list.getLinksList()
-                        .forEach(view -> links.merge(view.getStore(), toLink(view), StoreEndpoints::mergeLinks));
-            }
+            lists.stream()
+                    .flatMap(List::stream)
+                    .forEach(link -> links.merge(link.store(), link, StoreEndpoints::mergeLinks));
             StoreListPage<Link> page = StoreListPage.selectPage(request, links.values().stream(), Link::store);
             return HttpResponse.ofJson(200, new LinkPage(page.elements(), page.next()));
         });
     }
 
-    private static Link toLink(LinkView view) {
-        Integer gatewayHub = view.getGatewayHub() == 0 ? null : view.getGatewayHub();
-        return new Link(view.getStore(), view.getSilenceMs(), gatewayHub, view.getReportedPosition());
+    private CompletableFuture<List<Link>> readLinks(int shard) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
+                .build();
+        return router.listLinks(shard).thenCombine(router.query(shard, query, true), (links, result) -> {
+            Map<Integer, Long> expiryTimesMs = result.getSessionsList().stream()
+                    .collect(Collectors.toMap(SessionView::getStore, SessionView::getExpiredAtMs));
+            return links.getLinksList().stream()
+                    .map(view -> toLink(view, expiryTimesMs.getOrDefault(view.getStore(), 0L)))
+                    .toList();
+        });
+    }
+
+    /** A new leader measures silence from its election, but the session may have expired long before that. */
+    private Link toLink(LinkView view, long expiredAtMs) {
+        if (view.getGatewayHub() != 0) {
+            return new Link(view.getStore(), view.getSilenceMs(), view.getGatewayHub(), view.getReportedPosition());
+        }
+        long expiredMs = expiredAtMs == 0 ? 0 : loop.getWallTimeMs() - expiredAtMs;
+        return new Link(view.getStore(), Math.max(view.getSilenceMs(), expiredMs), null, view.getReportedPosition());
     }
 
     /** A leader that never heard from the store knows only a lower bound of its silence, so the longest bound counts. */

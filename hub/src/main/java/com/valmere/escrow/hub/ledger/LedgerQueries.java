@@ -119,11 +119,17 @@ final class LedgerQueries {
                 .toList();
         sessions.stream()
                 .limit(page.getLimit())
-                .forEach(session -> result.addSessions(
-                        session.toView().toBuilder().setIsReplaying(shard.restores.isReplaying(session.getStore()))));
+                .forEach(session -> result.addSessions(session.toView().toBuilder()
+                        .setExpiredAtMs(getExpiryTimeMs(session))
+                        .setIsReplaying(shard.restores.isReplaying(session.getStore()))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());
         }
+    }
+
+    private long getExpiryTimeMs(Session session) {
+        long partitionedMs = shard.clock.getElapsedMs() - session.getPartitionedAtMs();
+        return session.isLive() || session.getPartitionedAtMs() == 0 ? 0 : shard.clock.getWallTimeMs() - partitionedMs;
     }
 
     private void listParkedAccounts(Page page) {

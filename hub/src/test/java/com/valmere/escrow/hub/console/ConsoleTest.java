@@ -2,82 +2,38 @@ package com.valmere.escrow.hub.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
-import com.valmere.escrow.hub.outbox.HttpSender;
-import com.valmere.escrow.hub.outbox.Receiver;
-import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.Line;
-import com.valmere.escrow.protocol.Mode;
-import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.RecordedOperation;
-import com.valmere.escrow.protocol.Skus;
-import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.block.Block;
-import com.valmere.escrow.protocol.block.BlockEncoder;
-import com.valmere.escrow.protocol.wire.ArchiveRequest;
-import com.valmere.escrow.protocol.wire.ArchiveResponse;
-import com.valmere.escrow.protocol.wire.SupplierCharge;
+import com.valmere.escrow.protocol.wire.SaleStatistics;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import java.util.function.IntPredicate;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
-import org.openqa.selenium.OutputType;
-import tools.jackson.databind.JsonNode;
 
 /** Drives the console in Chromium, against a simulated chain of 1,800 stores in a storm. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ConsoleTest {
+class ConsoleTest extends ConsoleFixture {
     private static final int STORE_COUNT = 1_800;
-    private static final String FLASH_SKU = "4006381333931";
     private static final IntPredicate IS_CUT_OFF = store -> store > 610 && store <= 910;
-
-    private Browser browser;
-    private SimulatedHubs hubs;
-    private SimulatorHttpBridge bridge;
 
     @BeforeAll
     void startChain() throws IOException {
-        browser = new Browser();
         hubs = startHubs(STORE_COUNT);
         simulateStorm(hubs.simulator, ScriptedStore.connectStores(hubs.simulator, STORE_COUNT));
         bridge = new SimulatorHttpBridge(hubs, NodeId.ofHub(1, 1));
-    }
-
-    private static SimulatedHubs startHubs(int storeCount) {
-        Receiver supplier = new Receiver(URI.create("http://supplier.test/"), 0);
-        return new SimulatedHubs(
-                new Simulator(1, SimulatedHubs.SHARD_COUNT),
-                new HubSettings(storeCount, supplier, null, ConsoleTest::answerCharge));
-    }
-
-    private static CompletableFuture<HttpSender.Result> answerCharge(Receiver receiver, String key, byte[] body) {
-        boolean isRejected = new String(body, StandardCharsets.UTF_8).contains("dairy");
-        return CompletableFuture.completedFuture(
-                isRejected ? new HttpSender.Answered(422) : new HttpSender.Unanswered("TimeoutException"));
     }
 
     /** 300 stores are cut off during a flash sale. Three have recovered after overselling, and 87 are recovering. */
@@ -85,9 +41,12 @@ class ConsoleTest {
         hubs.send("POST", "/v1/imports/accounts", "{'rows':[{'account':'42','points':1250}]}");
         launchItem(FLASH_SKU, "Espresso machine", 36_000);
         launchItem("5012345678900", "Storm lantern", 3_600);
-        uploadSale(stores.get(11));
-        addCharge(stores.get(11), "bakery-north");
-        addCharge(stores.get(46), "dairy-coast");
+        uploadHistory(stores.get(11), false);
+        uploadHistory(stores.get(12), false);
+        stores.forEach(ConsoleTest::sendStatistics);
+        findStock(stores.get(46));
+        addCharge(stores.get(11), "bakery-north", 7);
+        addCharge(stores.get(46), "dairy-coast", 31);
         SimulatedNetwork.Cut cut = isolateStores(simulator, IS_CUT_OFF);
         stores.stream().filter(store -> !IS_CUT_OFF.test(store.id.group())).forEach(store -> store.sell(FLASH_SKU, 17));
         hubs.adjustItem(FLASH_SKU, "damage", "{'quantity':-6000,'reason':'damaged'}");
@@ -106,78 +65,50 @@ class ConsoleTest {
         for (ScriptedStore store : stores.subList(613, 700)) {
             store.beginNewEpoch();
             store.appliesDirectives = false;
+            // A session that applies no directive would expire.
+            store.getContext().loop().scheduleRepeatedly(3_000, store::beginNewEpoch);
             store.eventCountPerReport = 400_000 + 3_517L * (store.id.group() * 37 % 90);
             store.sell(FLASH_SKU, 2);
         }
         simulator.runFor(1_500);
     }
 
-    private static SimulatedNetwork.Cut isolateStores(Simulator simulator, IntPredicate isIsolated) {
-        return simulator.getNetwork().isolate(id -> id.role() == NodeId.Role.STORE && isIsolated.test(id.group()));
+    /** Stores 611 to 613 refused sales during their cut. */
+    private static void sendStatistics(ScriptedStore store) {
+        int number = store.id.group();
+        long refusedCount = number > 610 && number <= 613 ? 21L * (614 - number) : 0;
+        SaleStatistics.Builder statistics = SaleStatistics.newBuilder()
+                .setStore(number)
+                .setSaleCount(4_000 + number)
+                .addAllRefusedCounts(List.of(0L, number % 3L, refusedCount, 0L, 0L))
+                .setSampledBasketCount(1_000)
+                .setCoveredBasketCount(1_000 - (int) refusedCount - number % 13);
+        if (refusedCount > 0) {
+            statistics
+                    .addRefusedItemsBuilder()
+                    .setSku("5012345678900")
+                    .setRefusedCount(refusedCount)
+                    .setStoreCount(1);
+        }
+        store.getContext()
+                .network()
+                .send(store.getGateway(), Channel.STATISTICS, statistics.build().toByteString());
     }
 
-    private void launchItem(String sku, String name, long quantity) {
-        hubs.send("PUT", "/v1/items/" + sku, "{'name':'" + name + "'}");
-        hubs.adjustItem(sku, sku, "{'quantity':" + quantity + ",'reason':'launch','allocation':'even'}");
-    }
-
-    /** Serves a history of one sale to the store's gateway. */
-    private static void uploadSale(ScriptedStore store) {
-        long itemKey = Keys.ofItem(0, Skus.getShard(FLASH_SKU, SimulatedHubs.SHARD_COUNT), SimulatedHubs.SHARD_COUNT);
-        Operation.Sale sale =
-                new Operation.Sale(List.of(new Line(itemKey, 2, 24_900)), Keys.ofAccount("42"), 498, 0, null);
-        BlockEncoder encoder = new BlockEncoder(store.id.group(), 0);
-        encoder.add(new RecordedOperation(
-                1,
-                Simulator.START_WALL_TIME_MS,
-                Mode.CONNECTED,
-                new TillRequest(new Identity("front/3", 1041), sale, null, null),
-                null));
-        Block block = encoder.finish(1);
-        Rpc<ArchiveRequest, ArchiveResponse> rpc =
-                new Rpc<>(store.getContext(), Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
-        rpc.serve((_, request) -> CompletableFuture.completedFuture(ArchiveResponse.newBuilder()
-                .setChunk(block.createChunk(request.getFetch(), 0))
-                .build()));
-        rpc.call(
-                store.getGateway(),
-                ArchiveRequest.newBuilder().setAnnounceStore(1).build(),
-                10_000);
-    }
-
-    private static void addCharge(ScriptedStore store, String supplier) {
-        SupplierCharge.Builder charge = SupplierCharge.newBuilder()
-                .setPosition(1)
-                .setTill("1")
-                .setSupplier(supplier)
-                .setAmount(184_500);
-        store.getSession(store.getGateway().group()).reportFields(report -> report.addSupplierCharges(charge));
+    /** Sells 750 g of goods in hand that the ledger does not have. */
+    private void findStock(ScriptedStore store) {
+        hubs.send("PUT", "/v1/items/GOUDA", "{'name':'Gouda, mature','unit':'gram'}");
+        ScriptedStore.Session session = store.getSession("GOUDA");
+        long itemKey = Keys.ofItem(session.catalogSize - 1, session.shard, SimulatedHubs.SHARD_COUNT);
+        session.reportSums(sums -> {
+            sums.addFound(itemKey, 750);
+            sums.addStockChange(itemKey, 0);
+        });
     }
 
     @BeforeEach
     void signIn() {
-        openConsole(bridge);
-    }
-
-    private void openConsole(SimulatorHttpBridge target) {
-        browser.driver.get(target.getUrl());
-        if (browser.find("#sign-in").isDisplayed()) {
-            browser.submitForm("sign-in", SimulatorHttpBridge.TOKEN);
-        }
-        browser.waitForText("#totals", "Connected");
-    }
-
-    @AfterEach
-    void assertNoScriptErrorOrPolicyViolation() {
-        assertThat(browser.listErrors()).isEmpty();
-    }
-
-    @AfterAll
-    void stopBrowser() {
-        try (Browser _ = browser;
-                SimulatorHttpBridge _ = bridge) {
-            // Closes whichever was started.
-        }
+        openConsole();
     }
 
     @Test
@@ -191,17 +122,50 @@ class ConsoleTest {
         browser.waitForText("#item", "Espresso machine");
         browser.waitForText("#account", "1,250");
         browser.submitForm("operation-form", "12", "front/3", "1041");
-        browser.waitForText("#operation", FLASH_SKU + " 2 24,900");
+        browser.waitForText("#operation", FLASH_SKU + " · Espresso machine 2 units 24,900");
         browser.waitForText("#store-ranges", "910, silent for up to");
         assertThat(browser.countElements("#store-grid > div")).isEqualTo(STORE_COUNT);
         assertThat(browser.countElements("#store-grid > .partitioned")).isGreaterThanOrEqualTo(210);
-        Files.write(Path.of("target", "console.png"), browser.driver.getScreenshotAs(OutputType.BYTES));
-        browser.waitForText("#compensation-table", "backorder");
+        browser.saveScreenshot("console.png");
+        browser.waitForText("#compensation-table", "Storm lantern 611 backorder 2 units");
 
         browser.click(By.cssSelector("#store-grid > [data-store='800']"));
         browser.waitForText("#store-table", "800 partitioned");
         browser.waitForText("#store-table", "unknown unknown");
         assertThat(browser.countElements("#store-table tbody tr")).isEqualTo(1);
+    }
+
+    @Test
+    @Order(2)
+    void everyCellAndButtonFitsAPhone() throws IOException {
+        browser.submitForm("item-form", FLASH_SKU);
+        browser.submitForm("operation-form", "12", "front/3", "1041");
+        browser.waitForText("#item", "Espresso machine");
+        browser.waitForText("#operation", "Espresso machine");
+        browser.driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 390, "height", 4_400, "deviceScaleFactor", 1, "mobile", false));
+        try {
+            browser.saveScreenshot("console-phone.png");
+            assertThat(browser.driver.executeScript("""
+                    return [...document.querySelectorAll('td, dd, button, input')]
+                        .filter((element) => element.getBoundingClientRect().right > 390)
+                        .map((element) => element.outerHTML)""")).isEqualTo(List.of());
+        } finally {
+            browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    @Test
+    void showsRefusalsAndRecountsOfTheChainAndOfOneStore() {
+        browser.waitForText("#refusal-table tbody tr", "611 93.7% 4,611 1.4% 2 exhausted, 63 partitioned");
+        browser.waitForText("#refused-item-table", "Storm lantern 126 3");
+        browser.waitForText("#recount-table", "47 GOUDA Gouda, mature 0 g 750 g");
+
+        browser.click(By.xpath("//*[@id='refusal-table']//button[.='612']"));
+
+        browser.waitForText("#refused-item-table", "Storm lantern 42 1");
+        browser.waitForText("#recount-table", "No record");
     }
 
     @Test
@@ -250,34 +214,6 @@ class ConsoleTest {
         bridge.runExclusively(() -> assertThat(
                         hubs.get("/v1/external-actions?state=done").body().toString())
                 .contains("bakery", "on the statement"));
-    }
-
-    @Test
-    void showsAFailedActionThatFollowsAPageOfAbandonedOnes() throws IOException {
-        SimulatedHubs smallChain = startHubs(1);
-        ScriptedStore store =
-                ScriptedStore.connectStores(smallChain.simulator, 1).getFirst();
-        store.getSession(1).reportFields(report -> {
-            for (int sequence = 1; sequence <= 1_001; sequence++) {
-                report.addSupplierChargesBuilder()
-                        .setPosition(sequence)
-                        .setSequence(sequence)
-                        .setSupplier("dairy-" + sequence);
-            }
-        });
-        smallChain.simulator.runFor(10_000);
-        for (JsonNode action :
-                smallChain.get("/v1/external-actions?state=failed").body().get("external_actions")) {
-            smallChain.send("POST", "/v1/external-actions/" + action.get("id") + "/resolve", "{'state':'failed'}");
-        }
-
-        try (SimulatorHttpBridge smallBridge = new SimulatorHttpBridge(smallChain, NodeId.ofHub(1, 1))) {
-            openConsole(smallBridge);
-            browser.waitForText("#action-table", "dairy-1001");
-            assertThat(browser.driver.findElements(By.cssSelector("#action-table tbody tr")))
-                    .hasSize(1);
-            openConsole(bridge);
-        }
     }
 
     @Test

@@ -23,7 +23,13 @@ public final class HistoryEndpoints {
                 "/v1/stores/{store}/operations/{till}/{sequence}",
                 Routes.Access.READ,
                 QueryParameters.READ,
-                this::getOperation);
+                request -> readOperations(createIdentityQuery(request)));
+        routes.add(
+                "GET",
+                "/v1/stores/{store}/operations/{till}/{sequence}/void",
+                Routes.Access.READ,
+                QueryParameters.READ,
+                request -> readOperations(createIdentityQuery(request).setSelectsVoid(true)));
     }
 
     private CompletableFuture<HttpResponse> listOperations(HttpRequest request) {
@@ -32,11 +38,11 @@ public final class HistoryEndpoints {
                 .setLimit(QueryParameters.getLimit(request)));
     }
 
-    private CompletableFuture<HttpResponse> getOperation(HttpRequest request) {
-        return readOperations(createQuery(request)
+    private static OperationQuery.Builder createIdentityQuery(HttpRequest request) {
+        return createQuery(request)
                 .setTill(request.getPathParameter("till"))
                 .setSequence(
-                        HttpRequest.parseInteger("sequence", request.getPathParameter("sequence"), 0, Long.MAX_VALUE)));
+                        HttpRequest.parseInteger("sequence", request.getPathParameter("sequence"), 0, Long.MAX_VALUE));
     }
 
     private static OperationQuery.Builder createQuery(HttpRequest request) {

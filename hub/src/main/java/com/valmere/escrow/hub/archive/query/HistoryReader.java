@@ -128,14 +128,18 @@ public final class HistoryReader {
                     extents, query.getAfterPosition(), query.getLimit(), OperationScanner.MAX_PAGE_SIZE_BYTES);
         }
         Identity identity = new Identity(query.getTill(), query.getSequence());
-        return new OperationPage(scanner.findOperations(extents, Set.of(identity)), false);
+        List<RecordedOperation> found = scanner.findOperations(extents, Set.of(identity));
+        return new OperationPage(
+                query.getSelectsVoid() && !found.isEmpty() ? scanner.findVoid(extents, found.getFirst()) : found,
+                false);
     }
 
     private CompletableFuture<RenderedResponse> renderResult(OperationQuery query, Result result) {
         List<RecordedOperation> operations = result.page().operations();
         if (query.hasTill() && operations.isEmpty()) {
             String detail = "store " + query.getStore()
-                    + " has no accepted operation with this till and sequence through position "
+                    + (query.getSelectsVoid() ? " has no void of a sale" : " has no accepted operation")
+                    + " with this till and sequence through position "
                     + result.completeThrough() + "; a partitioned store's later operations arrive when it reconnects";
             return renderProblem(new Problem(404, "not_found", detail), result);
         }

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.archive.query;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Skus;
@@ -11,6 +12,7 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +35,9 @@ public final class OperationScanner {
 
     /** Each holds the decompressed columns of one block, a few MB. */
     private static final int MAX_SUSPENDED_SCAN_COUNT = 8;
+
+    /** A connected store refuses a void once the sale's outcome has expired, which takes at most this long. */
+    private static final long MAX_VOID_DELAY_MS = Duration.ofDays(8).toMillis();
 
     /** {@code hasMore} tells whether the extents hold an operation beyond the page. */
     record OperationPage(List<RecordedOperation> operations, boolean hasMore) {}
@@ -118,6 +123,26 @@ public final class OperationScanner {
                 suspendedScans.pollFirstEntry();
             }
         }
+    }
+
+    /** Returns the void of {@code sale} as the only element, or an empty list. */
+    List<RecordedOperation> findVoid(List<Extent> extents, RecordedOperation sale) throws IOException {
+        Operation expected = new Operation.VoidSale(sale.request().identity());
+        for (Extent extent : extents) {
+            if (extent.lastPosition() <= sale.position()) {
+                continue;
+            }
+            BlockDecoder decoder = storage.openExtent(extent, sale.position());
+            for (RecordedOperation later = decoder.readNext(); later != null; later = decoder.readNext()) {
+                if (later.request().operation().equals(expected)) {
+                    return List.of(later);
+                }
+                if (later.mode() == Mode.CONNECTED && later.recordedAtMs() - sale.recordedAtMs() > MAX_VOID_DELAY_MS) {
+                    return List.of();
+                }
+            }
+        }
+        return List.of();
     }
 
     /** Returns the operations with these identities. It decodes only blocks whose header admits one of them. */

@@ -1,14 +1,18 @@
-package com.valmere.escrow.hub.console;
+package com.valmere.escrow.browser;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
 import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -19,18 +23,23 @@ import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.support.ui.WebDriverWait;
 
 /** Headless Chromium from the PATH. Nothing is downloaded: without it, the calling test is skipped. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-    final ChromeDriver driver;
+    public final ChromeDriver driver;
 
-    Browser() {
+    public Browser() {
+        this(Map.of());
+    }
+
+    /** @param environment additional environment variables of the browser's process */
+    public Browser(Map<String, String> environment) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(findProgram("chromium"))
                 .addArguments(
                         "--headless",
                         "--hide-scrollbars",
-                        "--window-size=1440,1640",
+                        "--window-size=1440,2190",
                         "--disable-gpu",
                         "--disable-quic",
                         "--no-first-run")
@@ -45,12 +54,14 @@ final class Browser implements AutoCloseable {
         options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, Level.WARNING.getName()));
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
+                        .withEnvironment(environment)
                         .usingDriverExecutable(findProgram("chromedriver"))
                         .build(),
                 options);
     }
 
-    private static File findProgram(String name) {
+    /** Skips the calling test if {@code name} is not on the PATH. */
+    public static File findProgram(String name) {
         List<File> programs = Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
                 .map(directory -> new File(directory, name))
                 .filter(File::canExecute)
@@ -59,7 +70,7 @@ final class Browser implements AutoCloseable {
         return programs.getFirst();
     }
 
-    void waitForText(String selector, String expectedText) {
+    public void waitForText(String selector, String expectedText) {
         createWait()
                 .withMessage(() -> selector + " lacks \"" + expectedText + "\": "
                         + find("body").getText())
@@ -67,14 +78,14 @@ final class Browser implements AutoCloseable {
     }
 
     /** Retries if a refresh replaces the element before the click. */
-    void click(By locator) {
+    public void click(By locator) {
         createWait().until(_ -> {
             driver.findElement(locator).click();
             return true;
         });
     }
 
-    void submitForm(String formId, String... values) {
+    public void submitForm(String formId, String... values) {
         List<WebElement> inputs = driver.findElements(By.cssSelector("#" + formId + " input"));
         for (int i = 0; i < values.length; i++) {
             inputs.get(i).clear();
@@ -83,17 +94,21 @@ final class Browser implements AutoCloseable {
         click(By.cssSelector("#" + formId + " button"));
     }
 
-    WebElement find(String selector) {
+    public void saveScreenshot(String fileName) throws IOException {
+        Files.write(Path.of("target", fileName), driver.getScreenshotAs(OutputType.BYTES));
+    }
+
+    public WebElement find(String selector) {
         return driver.findElement(By.cssSelector(selector));
     }
 
-    int countElements(String selector) {
+    public int countElements(String selector) {
         return ((Number) driver.executeScript("return document.querySelectorAll(arguments[0]).length", selector))
                 .intValue();
     }
 
     /** Returns the script errors and policy violations since the last call. An HTTP error status is neither. */
-    List<String> listErrors() {
+    public List<String> listErrors() {
         return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
                 .map(LogEntry::getMessage)
                 .filter(message -> !message.contains("the server responded with a status of"))

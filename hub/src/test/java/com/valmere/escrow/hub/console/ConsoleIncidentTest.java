@@ -1,0 +1,207 @@
+package com.valmere.escrow.hub.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.ScriptedStore;
+import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
+import tools.jackson.databind.JsonNode;
+
+/** Drives the console in Chromium through one incident at a time, each on a new chain of two stores. */
+class ConsoleIncidentTest extends ConsoleFixture {
+    private List<ScriptedStore> stores;
+
+    @BeforeEach
+    void startChain() throws IOException {
+        hubs = startHubs(2);
+        stores = ScriptedStore.connectStores(hubs.simulator, 2);
+        launchItem(FLASH_SKU, "Espresso machine", 1_000);
+        bridge = new SimulatorHttpBridge(hubs, NodeId.ofHub(1, 1));
+    }
+
+    @AfterEach
+    void stopChain() {
+        browser.driver.get("about:blank");
+        bridge.close();
+    }
+
+    @Test
+    void showsAFailedActionThatFollowsAPageOfAbandonedOnes() {
+        ScriptedStore store = stores.getFirst();
+        store.getSession(1).reportFields(report -> {
+            for (int sequence = 1; sequence <= 1_001; sequence++) {
+                report.addSupplierChargesBuilder()
+                        .setPosition(sequence)
+                        .setSequence(sequence)
+                        .setSupplier("dairy-" + sequence);
+            }
+        });
+        hubs.simulator.runFor(10_000);
+        for (JsonNode action :
+                hubs.get("/v1/external-actions?state=failed").body().get("external_actions")) {
+            hubs.send("POST", "/v1/external-actions/" + action.get("id") + "/resolve", "{'state':'failed'}");
+        }
+
+        openConsole();
+        browser.waitForText("#action-table", "dairy-1001");
+        assertThat(browser.countElements("#action-table tbody tr")).isEqualTo(1);
+    }
+
+    @Test
+    void equalChargesAreToldApartAndARefreshKeepsTheFocusInItsRow() {
+        addChargeInDoubt(1);
+        addChargeInDoubt(2);
+        JsonNode actions =
+                hubs.get("/v1/external-actions?state=in_doubt").body().get("external_actions");
+        openConsole();
+        browser.waitForText(
+                "#action-table tr:nth-child(2)",
+                actions.at("/1/idempotency_key").asString());
+        WebElement button = browser.driver.findElement(By.xpath("//tr[contains(., 'till 1, sequence 2')]//button"));
+        browser.driver.executeScript("arguments[0].focus()", button);
+
+        bridge.runExclusively(() -> {
+            resolveAction(actions.get(0));
+            addChargeInDoubt(3);
+        });
+        browser.waitForText("#action-table", "sequence 3");
+        assertThat(browser.driver.switchTo().activeElement()).isEqualTo(button);
+        assertThat(browser.find("tr:focus-within").getText()).contains("sequence 2");
+
+        bridge.runExclusively(() -> resolveAction(actions.get(1)));
+        browser.waitForText("#action-table tbody tr", "sequence 3");
+        new Actions(browser.driver).sendKeys(Keys.TAB).perform();
+        assertThat(browser.countElements("#account-form :focus")).isEqualTo(1);
+    }
+
+    @Test
+    void voidedSaleIsMarkedAndItsVoidIsReadable() {
+        uploadHistory(stores.getFirst(), true);
+        hubs.simulator.runFor(2_000);
+        openConsole();
+
+        browser.submitForm("operation-form", "1", "front/3", "1041");
+        browser.waitForText("#operation", "voided by till office, sequence 5");
+        assertThat(browser.find("#operation .reversed").getText()).contains("earn points");
+
+        browser.submitForm("operation-form", "1", "office", "5");
+        browser.waitForText("#operation", "The voided sale");
+        assertThat(browser.find("#operation").getText())
+                .contains("till front/3, sequence 1041", "Espresso machine 2 units")
+                .doesNotContain("{");
+    }
+
+    @Test
+    void lookUpHasItsSubjectAndItsTimeEvenIfItFails() {
+        openConsole();
+        browser.submitForm("account-form", "77");
+
+        browser.waitForText("#account", "Read at");
+        assertThat(browser.find("#account").getText()).containsPattern("Account 77\nRead at [-0-9 :]{19} UTC");
+    }
+
+    @Test
+    void silenceOutlastsTheShardLeaders() {
+        isolateStores(hubs.simulator, store -> store == 2);
+        hubs.simulator.runFor(130_000);
+        for (int shard = 1; shard <= SimulatedHubs.SHARD_COUNT; shard++) {
+            NodeId leader = hubs.awaitLeader(shard);
+            hubs.simulator.getHost(leader).crash();
+            hubs.startNode(leader);
+        }
+        hubs.simulator.runFor(7_000);
+
+        openConsole();
+
+        assertThat(browser.find("#store-ranges").getText())
+                .containsPattern("2, silent for up to 2 min \\d+ s or longer");
+    }
+
+    @Test
+    void storeThatSendsItsBacklogIsInRecoveryUntilItIsCutOffAgain() {
+        SimulatedNetwork.Cut cut = isolateStores(hubs.simulator, store -> store == 2);
+        hubs.simulator.runFor(10_000);
+        // Without its script, the store sends no complete report.
+        SimulatedHost host = hubs.simulator.getHost(stores.getLast().id);
+        host.crash();
+        cut.heal();
+        Report.Builder report = Report.newBuilder()
+                .setStore(2)
+                .setShard(1)
+                .setEpoch(1)
+                .setIsPartial(true)
+                .setEndPosition(50_000);
+        host.start()
+                .network()
+                .send(
+                        NodeId.ofHub(1, 2),
+                        Channel.SESSION,
+                        StoreMessage.newBuilder().addReports(report).build().toByteString());
+        hubs.simulator.runFor(5_000);
+
+        openConsole();
+        browser.waitForText("#store-table", "2 recovery");
+
+        bridge.runExclusively(() -> hubs.simulator.runFor(30_000));
+        browser.waitForText("#store-table", "2 partitioned");
+    }
+
+    @Test
+    void stoppedArchiveNodeIsNoBacklog() {
+        uploadHistory(stores.getLast(), false);
+        stores.getLast().sell(FLASH_SKU, 1);
+        hubs.simulator.runFor(2_000);
+        hubs.simulator.getHost(stores.getLast().getGateway()).crash();
+        stores.getLast().gatewayHub = 2;
+        hubs.simulator.runFor(3_000);
+
+        openConsole();
+
+        assertThat(browser.find("#totals").getText()).contains("Events to archive\n≥ 0");
+        browser.waitForText("#store-table tr:nth-child(2) [data-title='To archive']", "unknown");
+    }
+
+    @Test
+    void voidDoesNotMakeTheSalesRateNegative() {
+        ScriptedStore store = stores.getFirst();
+        store.sell(FLASH_SKU, 30);
+        hubs.simulator.runFor(1_000);
+        openConsole();
+        browser.submitForm("item-form", FLASH_SKU);
+        browser.waitForText("#item", "30 of 1,000 units sold");
+
+        bridge.runExclusively(() -> store.getSession(FLASH_SKU).reportSums(sums -> {
+            sums.addCredited(FLASH_KEY, 24);
+            sums.addUnsold(FLASH_KEY, 24);
+        }));
+        browser.waitForText("#item", "6 of 1,000 units sold");
+        assertThat(browser.find("#item").getText()).contains("Sold a minute\n0 units");
+
+        bridge.runExclusively(() -> store.sell(FLASH_SKU, 1));
+        browser.waitForText("#item", "7 of 1,000 units sold");
+        assertThat(browser.find("#item").getText()).containsPattern("Sold a minute\n[1-9]");
+    }
+
+    private void addChargeInDoubt(long sequence) {
+        addCharge(stores.getFirst(), "bakery", sequence);
+        hubs.simulator.runFor(2_000);
+    }
+
+    private void resolveAction(JsonNode action) {
+        hubs.send("POST", "/v1/external-actions/" + action.get("id") + "/resolve", "{'state':'done'}");
+    }
+}
