@@ -3,10 +3,12 @@ package com.valmere.escrow.traffic;
 import com.valmere.escrow.protocol.Line;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -21,6 +23,7 @@ public final class Inventory {
     private final Members members;
     private final IntFunction<SalesPlan> planOfStore;
     private final List<Product> products;
+    private final BitSet weighedProducts;
     private final Map<Integer, Shelf> shelves = new ConcurrentHashMap<>();
     private final Int2LongOpenHashMap pointsChanges = new Int2LongOpenHashMap();
 
@@ -32,9 +35,13 @@ public final class Inventory {
         this.members = members;
         this.planOfStore = planOfStore;
         List<Product> catalog = baskets.getProducts();
+        weighedProducts = new BitSet(catalog.size());
+        IntStream.range(0, catalog.size())
+                .filter(index -> catalog.get(index).isWeighed())
+                .forEach(weighedProducts::set);
         long[] totals = new long[catalog.size()];
         for (int store = 1; store <= members.storeCount(); store++) {
-            drawStock(store).forEach(line -> totals[(int) line.itemKey()] += line.quantity());
+            forEachOpeningLine(store, line -> totals[(int) line.itemKey()] += line.quantity());
         }
         products = IntStream.range(0, totals.length)
                 .mapToObj(index -> catalog.get(index).isScarce()
@@ -49,17 +56,13 @@ public final class Inventory {
         members = original.members;
         planOfStore = original.planOfStore;
         products = original.products;
+        weighedProducts = original.weighedProducts;
     }
 
     /** Returns the opening quantity of each product that {@code store} carries. */
     public List<Line> drawStock(int store) {
-        SplittableRandom random = new SplittableRandom(store);
-        List<Product> catalog = baskets.getProducts();
         List<Line> stock = new ArrayList<>();
-        baskets.forEachExpectedQuantity(store, planOfStore.apply(store), (product, quantity) -> {
-            int unitSize = catalog.get(product).isWeighed() ? GRAMS_PER_UNIT : 1;
-            stock.add(new Line(product, unitSize * Shelf.drawUnits(quantity / unitSize, random), Line.NO_PRICE));
-        });
+        forEachOpeningLine(store, stock::add);
         return stock;
     }
 
@@ -93,5 +96,13 @@ public final class Inventory {
 
     synchronized void addPoints(int accountIndex, long points) {
         pointsChanges.addTo(accountIndex, points);
+    }
+
+    private void forEachOpeningLine(int store, Consumer<Line> consumer) {
+        SplittableRandom random = new SplittableRandom(store);
+        baskets.forEachExpectedQuantity(store, planOfStore.apply(store), (product, quantity) -> {
+            int unitSize = weighedProducts.get(product) ? GRAMS_PER_UNIT : 1;
+            consumer.accept(new Line(product, unitSize * Shelf.drawUnits(quantity / unitSize, random), Line.NO_PRICE));
+        });
     }
 }
