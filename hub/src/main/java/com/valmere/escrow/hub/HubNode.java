@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.routing.LeaderBalancer;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.routing.LedgerServer;
 import com.valmere.escrow.hub.routing.ShardLeaders;
@@ -63,6 +64,9 @@ public final class HubNode implements Node {
         Gateway.start(context, leaders, router);
         LinkChecks.serveRequests(context, replica);
         Outbox.start(context, ledger, replica, submitter, settings);
+        // A handover during an external action would leave that in doubt.
+        LeaderBalancer.start(
+                context, replica, () -> !ledger.getPendingActions().isEmpty() || submitter.hasBulkCommands());
         new LedgerMetrics(context.metrics(), ledger).registerGauges();
     }
 

@@ -146,6 +146,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public boolean isHealthySuccessor(NodeId member) {
+        return isLeader && consensus != null && consensus.isHealthySuccessor(member);
+    }
+
+    @Override
     public CompletableFuture<Void> transferLeadership(Predicate<NodeId> isEligible) {
         return isLeader ? transfer.start(isEligible) : CompletableFuture.completedFuture(null);
     }

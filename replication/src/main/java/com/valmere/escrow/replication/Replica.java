@@ -61,6 +61,9 @@ public interface Replica<R> {
     /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */
     void addLeadershipListener(Runnable listener);
 
+    /** Returns whether this node leads, and {@code member} is a follower that keeps up and could take over. */
+    boolean isHealthySuccessor(NodeId member);
+
     /** Hands leadership to a follower. Completes normally after a bounded time, whatever the result. */
     default CompletableFuture<Void> transferLeadership() {
         return transferLeadership(_ -> true);

@@ -84,6 +84,11 @@ public final class SingleReplica<R> implements Replica<R> {
     }
 
     @Override
+    public boolean isHealthySuccessor(NodeId member) {
+        return false;
+    }
+
+    @Override
     public CompletableFuture<Void> transferLeadership(Predicate<NodeId> isEligible) {
         return CompletableFuture.completedFuture(null);
     }

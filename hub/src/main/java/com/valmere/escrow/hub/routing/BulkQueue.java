@@ -25,6 +25,10 @@ final class BulkQueue {
         return entries.isEmpty();
     }
 
+    boolean hasCommandsInFlight() {
+        return inFlightCost > 0;
+    }
+
     int getQueuedCost() {
         return queuedCost;
     }

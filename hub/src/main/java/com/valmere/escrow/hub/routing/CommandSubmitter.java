@@ -72,6 +72,10 @@ public final class CommandSubmitter {
         return submitToLog(command, replica::submitDeferrable);
     }
 
+    public boolean hasBulkCommands() {
+        return mergingQueue.hasCommandsInFlight() || stagingQueue.hasCommandsInFlight();
+    }
+
     /** Returns the version of the next command. */
     public int getFormatVersion() {
         return FormatVersion.choose(ledger.getFormatVersion(), replica.getGroupFormatVersion());

@@ -153,6 +153,21 @@ final class AppendSender {
                 .anyMatch(follower -> mayLead(follower) && follower.lastResponse.getSyncTimeMs() <= syncTimeMs);
     }
 
+    /** Returns whether {@code member} may lead, is not late with a response, and syncs in at most {@code syncTimeMs}. */
+    boolean isHealthy(NodeId member, long syncTimeMs) {
+        long recentTimeMs = loop.getMonotonicTimeMs() - settings.heartbeatIntervalMs();
+        return followers.stream()
+                .anyMatch(follower -> follower.id.equals(member)
+                        && mayLead(follower)
+                        && follower.lastResponse.hasAppendAccepted()
+                        && follower.lastResponse.getSyncTimeMs() <= syncTimeMs
+                        && follower.state.matchIndex()
+                                >= log.getCommitIndex()
+                                        - (follower.lastResponseTimeMs >= recentTimeMs
+                                                ? settings.maxInFlightEntryCount()
+                                                : 0));
+    }
+
     /** Asks a follower that holds the whole log to start an election. Returns false if there is none. */
     boolean triggerElection(Predicate<NodeId> isEligible) {
         Follower successor = findSuccessor(isEligible);

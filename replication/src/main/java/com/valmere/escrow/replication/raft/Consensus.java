@@ -194,6 +194,11 @@ public final class Consensus {
         return appendSender.triggerElection(isEligible);
     }
 
+    public boolean isHealthySuccessor(NodeId member) {
+        return appendSender.isHealthy(
+                member, Math.max(SLOW_SYNC_TIME_MS, logAdapter.getMaxSyncTimeMs()) * SLOW_SYNC_FACTOR);
+    }
+
     /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
     public boolean isDiskSlow() {
         long syncTimeMs = logAdapter.getMinSyncTimeMs();
