@@ -132,6 +132,18 @@ class BorrowTest {
     }
 
     @Test
+    void aBorrowAtTheStartOfACutEndsTheLeaseAndSpendsTheStandbyPart() {
+        store.applyDirectives(milk, Directive.newBuilder().setStandbyGrant(createQuantity(milk, 3)));
+        store.simulator.runFor(100);
+        store.cutLink();
+
+        Answer sale = store.sellItem("milk", 5);
+
+        assertThat(sale.status()).isEqualTo(201);
+        assertThat(sale.body().required("mode").asString()).isEqualTo("partitioned");
+    }
+
+    @Test
     void aLostBorrowIsSentAgainBeforeTheDeadline() {
         var loss = store.simulator.getNetwork().addFilter((_, _, channel, _) -> channel != Channel.SESSION);
         CompletableFuture<HttpResponse> waiting = store.sendSale("milk", 3);

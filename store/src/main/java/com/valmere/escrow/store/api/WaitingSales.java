@@ -77,6 +77,7 @@ final class WaitingSales {
             this.identity = identity;
             this.attempt = attempt;
             this.deadline = loop.schedule(Math.max(0, deadlineMs - loop.getMonotonicTimeMs()), () -> {
+                debits.keySet().forEach(submitter.link()::endLeaseIfCutOff);
                 attempt.setIsFinal(true);
                 retryAttempt();
             });

@@ -79,6 +79,7 @@ public final class HubLink {
     private final Runnable leaseListener;
     private final List<ShardLink> links;
     private final EventLoop.Timer tickTimer;
+    private long lastAnswerTimeMs;
 
     /**
      * @param decisionListener gets the outcome of each decided intent
@@ -106,6 +107,7 @@ public final class HubLink {
         this.links = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(ShardLink::new)
                 .toList();
+        this.lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
         this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::handleTick);
         context.loop().execute(this::handleTick);
     }
@@ -161,6 +163,19 @@ public final class HubLink {
         }
     }
 
+    /**
+     * Ends the lease for {@code key}, whose borrow has timed out, if no shard has answered through any hub meanwhile. The
+     * sale's last attempt may then spend the whole slice. One silent shard is not enough: it may only be electing a leader
+     * or overloaded, and a new epoch from every borrowing store would add to that load.
+     */
+    public void endLeaseIfCutOff(long key) {
+        ShardLink link = links.get(state.getShard(key) - 1);
+        long silenceMs = context.loop().getMonotonicTimeMs() - lastAnswerTimeMs;
+        if (link.session.isLive() && silenceMs >= context.timeouts().borrowTimeoutMs()) {
+            changeMode(link, Mode.PARTITIONED);
+        }
+    }
+
     public void requestReport(int shard) {
         if (state.getSession(shard).isLive()) {
             reporter.requestReport(shard);
@@ -210,6 +225,9 @@ public final class HubLink {
         }
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
+        if (reply.hasRenewalTimeMs()) {
+            lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
+        }
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
         balances.handleProgress(link.shard);
         if (!link.session.isLive()) {
