@@ -66,7 +66,12 @@ public final class HubNode implements Node {
         Outbox.start(context, ledger, replica, submitter, settings);
         // A handover during an external action would leave that in doubt.
         LeaderBalancer.start(
-                context, replica, () -> !ledger.getPendingActions().isEmpty() || submitter.hasBulkCommands());
+                context,
+                replica,
+                server,
+                () -> !ledger.getPendingActions().isEmpty()
+                        || submitter.hasBulkCommands()
+                        || sessions.hasBulkDirectivesInTransit());
         new LedgerMetrics(context.metrics(), ledger).registerGauges();
     }
 

@@ -4,19 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LeaderBalanceTest extends ChainFixture {
     private static final NodeId PREFERRED_NODE = NodeId.ofHub(2, 2);
-    private static final long BALANCE_TIME_MS = 70_000;
+    private static final long BALANCE_TIME_MS = 130_000;
 
     @Test
-    void eachShardReturnsToItsOwnHub() {
+    void eachShardReturnsToItsOwnHubWithoutFailingAWrite() {
         List<NodeId> preferredNodes = List.of(NodeId.ofHub(1, 1), PREFERRED_NODE);
         preferredNodes.forEach(this::restartAsFollower);
 
-        simulator.runFor(BALANCE_TIME_MS);
+        for (long endTimeMs = simulator.getTimeMs() + BALANCE_TIME_MS; simulator.getTimeMs() < endTimeMs; ) {
+            byte[] body = "{\"roaming_allowance_cap\":900}".getBytes(StandardCharsets.UTF_8);
+            var response = simulator.getHost(NodeId.ofHub(3, 1)).sendRequest("PUT", "/v1/settings", Map.of(), body);
+            assertThat(simulator.await(response).status()).isEqualTo(200);
+        }
 
         assertThat(preferredNodes).allMatch(this::isLeader);
     }

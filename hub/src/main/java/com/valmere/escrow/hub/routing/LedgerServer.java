@@ -22,6 +22,7 @@ public final class LedgerServer {
     private final CommandSubmitter submitter;
     private final Supplier<LinkList.Builder> links;
     private final LongSupplier allowanceChangeIndex;
+    private CompletableFuture<?> handover = CompletableFuture.completedFuture(null);
 
     public LedgerServer(
             Ledger ledger,
@@ -36,8 +37,13 @@ public final class LedgerServer {
         this.allowanceChangeIndex = allowanceChangeIndex;
     }
 
+    /** A router repeats a refused command, but must fail one that was waiting for the log when the leader changed. */
+    void refuseRequestsDuring(CompletableFuture<?> newHandover) {
+        handover = newHandover;
+    }
+
     CompletableFuture<LedgerResponse> handleRequest(LedgerRequest request) {
-        if (!request.hasStaleQuery() && !replica.isLeader()) {
+        if (!request.hasStaleQuery() && (!replica.isLeader() || !handover.isDone())) {
             return CompletableFuture.completedFuture(NOT_LEADER);
         }
         return switch (request.getKindCase()) {

@@ -76,6 +76,10 @@ public final class SessionService {
         return list;
     }
 
+    public boolean hasBulkDirectivesInTransit() {
+        return links.values().stream().anyMatch(link -> link.window.isNewestBatchInTransit());
+    }
+
     private void discardSoftState() {
         links.clear();
         replySender.discardLinks();
