@@ -10,10 +10,12 @@ import com.valmere.escrow.hub.ledger.table.Item;
  */
 record AllocationPolicy(
         Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock, int shardCount) {
-    /** This part of unlocated stock stays in the pool, for borrows and for a store that opens later. */
-    private static final int RESERVE_DIVISOR = 32;
+    /** This part of each store's share, rounded down, stays in the pool, for borrows and for a store that opens later. */
+    private static final int RESERVE_DIVISOR = Integer.getInteger("tune.reserve", 32);
     /** A store that sells one unit of an item probably has about this many more on its shelf. */
-    private static final double SHELF_UNITS_PER_SOLD_UNIT = 8;
+    private static final double SHELF_UNITS_PER_SOLD_UNIT = Integer.getInteger("tune.shelf", 8);
+
+    private static final boolean RATION_ALL = Boolean.getBoolean("tune.ration");
     /** Bounds the memory that account slices take on a store node. */
     private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
 
@@ -21,15 +23,17 @@ record AllocationPolicy(
 
     /** Returns whether {@link RationingPolicy} sizes the item's slices. Commands of version 1 ration every item. */
     boolean isRationed(Item item) {
-        return settings.isVersion1()
+        return RATION_ALL
+                || settings.isVersion1()
                 || item.isLaunch()
                 || (item.getUnassigned() > item.getLocated()
                         && rationing.sellOutDetector().isFlashSale(item));
     }
 
     /** Returns how many of the item's unassigned units should be in slices, if it is not rationed. */
-    static long getBudget(Item item) {
-        return item.getUnassigned() - item.getUnassigned() / RESERVE_DIVISOR;
+    long getBudget(Item item) {
+        int storeCount = sessions.getOpenStoreCount();
+        return item.getUnassigned() - item.getUnassigned() / storeCount / RESERVE_DIVISOR * storeCount;
     }
 
     /** Returns the slice that every store gets of an item of whose demand nothing is known. */

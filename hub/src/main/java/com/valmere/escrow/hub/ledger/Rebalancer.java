@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class Rebalancer {
     private static final int STORE_VISITS_PER_TICK = 50_000;
     /** A store is low when it lacks more than this fraction of its plan. */
-    private static final int LOW_DIVISOR = 4;
+    private static final int LOW_DIVISOR = Integer.getInteger("tune.low", 4);
 
     private final EscrowTable table;
     private final Sessions sessions;
