@@ -18,7 +18,8 @@ public final class KeySumsReader {
     private int mask;
 
     private KeySumsReader(KeySums sums) {
-        this.input = sums.getRows().newCodedInput();
+        // The rows may be a rope of network buffers, which is slower to decode than to copy.
+        this.input = CodedInputStream.newInstance(sums.getRows().toByteArray());
     }
 
     /** Returns whether the size of the rows allows the key count, which then bounds the work of reading them. */

@@ -15,8 +15,8 @@ public record SliceDigest(int store, int shard, long position, long appliedDirec
         return (HashCommon.murmurHash3(key + 1) | 1) * quantity;
     }
 
-    public static long hashStandby(long itemKey, long quantity) {
-        return hashSlice(itemKey ^ STANDBY_SALT, quantity);
+    public static long hashStandby(long key, long quantity) {
+        return hashSlice(key ^ STANDBY_SALT, quantity);
     }
 
     public static long hashStock(long itemKey, long quantity) {

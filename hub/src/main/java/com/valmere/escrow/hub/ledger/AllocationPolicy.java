@@ -4,22 +4,17 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 
 /**
- * Decides each store's share of what no stock record assigns to a store: unlocated stock, points and gift cards. It changes
+ * Decides each store's share of the stock that no record assigns to a store. It changes
  * nothing, and no promise depends on its answers: they set only how often a sale waits or is falsely refused, and how
  * much a cut puts at stake. journal/allocation.md has the measurements behind the constants.
  */
-record AllocationPolicy(
-        Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock, int shardCount) {
+record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock) {
     /** This part of each store's share, rounded down, stays in the pool, for borrows and for a store that opens later. */
     private static final int RESERVE_DIVISOR = Integer.getInteger("tune.reserve", 32);
     /** A store that sells one unit of an item probably has about this many more on its shelf. */
-    private static final double SHELF_UNITS_PER_SOLD_UNIT = Integer.getInteger("tune.shelf", 8);
+    private static final double SHELF_UNITS_PER_SOLD_UNIT = Integer.getInteger("tune.shelf", 2);
 
     private static final boolean RATION_ALL = Boolean.getBoolean("tune.ration");
-    /** Bounds the memory that account slices take on a store node. */
-    private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
-
-    private static final int MAX_STORES_PER_ACCOUNT = 4;
 
     /** Returns whether {@link RationingPolicy} sizes the item's slices. Commands of version 1 ration every item. */
     boolean isRationed(Item item) {
@@ -61,13 +56,6 @@ record AllocationPolicy(
         return (long) (budget * units / (item.getDemand().getTotal() + priorUnits));
     }
 
-    /** Returns what to add to a store's slice of an account or a gift card. Points follow the member. */
-    long getBalanceRefill(Escrow escrow, Session session) {
-        // A store where points were earned gets the pool, once that is worth a directive.
-        boolean isPoolLarge = escrow.getPool() >= Math.ceilDiv(escrow.getBalance(), 4);
-        return isPoolLarge && acceptsBalanceSlice(escrow, session) ? escrow.getPool() : 0;
-    }
-
     /** Returns how much of a partitioned store's exclusive part may be granted again, after the reclaim delay. */
     long getReclaimable(Escrow escrow, Session session) {
         // A blocked item is never backordered.
@@ -77,13 +65,6 @@ record AllocationPolicy(
             case RECLAIM_POLICY_FORECAST -> Math.max(0, exclusive - forecastSales(escrow, session));
             case RECLAIM_POLICY_NONE, UNRECOGNIZED -> 0;
         };
-    }
-
-    private boolean acceptsBalanceSlice(Escrow escrow, Session session) {
-        boolean isStoreFull =
-                escrow.isAccount() && session.getAccountSliceCount() >= MAX_ACCOUNT_SLICES_PER_STORE / shardCount;
-        boolean isWithinStoreLimit = escrow.getCellCount() < MAX_STORES_PER_ACCOUNT || escrow.hasCell(session);
-        return isWithinStoreLimit && (!isStoreFull || escrow.getHeld(session) > 0);
     }
 
     private long forecastSales(Escrow escrow, Session session) {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
-import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.Borrower;
 import com.valmere.escrow.hub.wire.LedgerImage;
@@ -161,12 +160,12 @@ final class Borrows {
             recalls.refillPool(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
         }
         // Without standby parts, whatever refills the pool frees the same headroom.
-        if (escrow instanceof Item item && item.mayHaveStandby()) {
-            long expectedHeadroom = grants.getHeadroom(item) + recalls.getExpectedRelease(item, liveHolders);
-            long requested = Math.max(0, getTotalGrowth(item, waiting) - expectedHeadroom);
-            long recalled = requested - recalls.recallSlices(item, idleHolders, requested);
+        if (escrow.mayHaveStandby()) {
+            long expectedHeadroom = grants.getHeadroom(escrow) + recalls.getExpectedRelease(escrow, liveHolders);
+            long requested = Math.max(0, getTotalGrowth(escrow, waiting) - expectedHeadroom);
+            long recalled = requested - recalls.recallSlices(escrow, idleHolders, requested);
             recalls.recallSlices(
-                    item, laterBorrowers, getTotalGrowth(item, List.of(first)) - expectedHeadroom - recalled);
+                    escrow, laterBorrowers, getTotalGrowth(escrow, List.of(first)) - expectedHeadroom - recalled);
         }
     }
 

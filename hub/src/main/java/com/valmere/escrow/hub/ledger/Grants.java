@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.Escrow;
-import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,11 +96,11 @@ record Grants(Sessions sessions, AllocationPolicy policy, Recalls recalls, Setti
     }
 
     /** Adds as much of {@code quantity} to the store's standby part as the headroom allows. */
-    void grantStandby(Item item, Session session, long quantity) {
-        long granted = Math.min(quantity, getHeadroom(item));
+    void grantStandby(Escrow escrow, Session session, long quantity) {
+        long granted = Math.min(quantity, getHeadroom(escrow));
         if (granted > 0 && session.acceptsGrants() && session.hasStockRecords()) {
-            session.changeSlice(item, granted, granted);
-            session.getDirectives().addStandbyGrant(item.getKey(), granted);
+            session.changeSlice(escrow, granted, granted);
+            session.getDirectives().addStandbyGrant(escrow.getKey(), granted);
             workCounts.grantCount++;
         }
     }

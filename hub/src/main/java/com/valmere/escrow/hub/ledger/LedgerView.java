@@ -141,7 +141,8 @@ public final class LedgerView implements AutoCloseable {
             escrow.forEachCellStore(store -> {
                 FrozenHolder holder = holderByStore.get(store);
                 if (holder != null) {
-                    digests[store] += SliceDigest.hashSlice(escrow.getKey(), escrow.getHeld(holder));
+                    digests[store] += SliceDigest.hashSlice(escrow.getKey(), escrow.getHeld(holder))
+                            + SliceDigest.hashStandby(escrow.getKey(), escrow.getStandby(holder));
                 }
             });
         }

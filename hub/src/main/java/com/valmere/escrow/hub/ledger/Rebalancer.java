@@ -4,15 +4,13 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.RebalancerImage;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Moves items' slices towards their {@link SlicePlan}. A pass over one item visits all its stores, so items queue for one,
@@ -20,9 +18,11 @@ import java.util.stream.IntStream;
  * the directives follow the sales, and not the number of stores.
  */
 final class Rebalancer {
-    private static final int STORE_VISITS_PER_TICK = 50_000;
+    private static final int STORE_VISITS_PER_TICK = 30_000;
     /** A store is low when it lacks more than this fraction of its plan. */
     private static final int LOW_DIVISOR = Integer.getInteger("tune.low", 4);
+
+    private record Request(int itemIndex, long ledgerIndex) {}
 
     private final EscrowTable table;
     private final Sessions sessions;
@@ -30,7 +30,8 @@ final class Rebalancer {
     private final Recalls recalls;
     private final WatchedKeys watchedKeys;
     private final LedgerClock clock;
-    private final Int2LongLinkedOpenHashMap requestIndexByItem = new Int2LongLinkedOpenHashMap();
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final BitSet requestedItems = new BitSet();
 
     Rebalancer(EscrowTable table, Sessions sessions, Grants grants, WatchedKeys watchedKeys, LedgerClock clock) {
         this.table = table;
@@ -46,20 +47,37 @@ final class Rebalancer {
     }
 
     void requestPass(Item item) {
-        requestIndexByItem.putIfAbsent(item.getIndex(), clock.getLedgerIndex());
+        addRequest(item.getIndex(), clock.getLedgerIndex());
+    }
+
+    private void addRequest(int itemIndex, long ledgerIndex) {
+        if (!requestedItems.get(itemIndex)) {
+            requestedItems.set(itemIndex);
+            requests.add(new Request(itemIndex, ledgerIndex));
+        }
+    }
+
+    /** Requests a pass after a sale, unless the store is not low even by the largest plan that it could have. */
+    void requestPassIfLow(Item item, Session store) {
+        long ownGoods = Math.max(0, item.getStock(store));
+        if (isLow(item.getExclusive(store), SlicePlan.getMaxExclusive(ownGoods, item.getLineQuantity()))
+                || isSliceLow(item.getHeld(store), ownGoods, SlicePlan.getMaxSlice(ownGoods, item.getLineQuantity()))
+                || hasExcessStandby(item)) {
+            requestPass(item);
+        }
     }
 
     /** Returns whether a pass that was requested at or before {@code ledgerIndex} has yet to run. */
     boolean hasRequestThrough(long ledgerIndex) {
-        return !requestIndexByItem.isEmpty() && requestIndexByItem.get(requestIndexByItem.firstIntKey()) <= ledgerIndex;
+        return !requests.isEmpty() && requests.getFirst().ledgerIndex() <= ledgerIndex;
     }
 
     /** Runs the oldest passes. An item stays in the queue while {@code isAwaited} says that something waits for its units. */
     void runPasses(LongPredicate isAwaited) {
         int visitCount = 0;
-        for (int count = requestIndexByItem.size(); count > 0 && visitCount < STORE_VISITS_PER_TICK; count--) {
-            Item item = table.getItem(requestIndexByItem.firstIntKey());
-            requestIndexByItem.removeFirstLong();
+        for (int count = requests.size(); count > 0 && visitCount < STORE_VISITS_PER_TICK; count--) {
+            Item item = table.getItem(requests.removeFirst().itemIndex());
+            requestedItems.clear(item.getIndex());
             if (isAwaited.test(item.getKey())) {
                 requestPass(item);
             } else {
@@ -93,39 +111,47 @@ final class Rebalancer {
      * @return whether any exceed those bounds, so that the item must stay watched for stores that reconnect
      */
     boolean trimStandby(Item item) {
-        long headroom = grants.getHeadroom(item);
-        long maxLiveHeld = SlicePlan.MAX_BALANCE_MULTIPLE * Math.max(0, item.getBalance());
-        if (item.getTotalStandby() <= 0 || (headroom >= 0 && item.getTotalHeld() <= maxLiveHeld)) {
+        if (!hasExcessStandby(item)) {
             return false;
         }
         Supply supply = grants.getSupply(item);
-        long excess = Math.max(-headroom, item.getTotalHeld() - supply.partitionedHeld() - maxLiveHeld);
+        long excess = Math.max(
+                -grants.getHeadroom(item),
+                item.getTotalHeld() - supply.partitionedHeld() - SlicePlan.getMaxLiveHeld(item));
         recalls.recallStandby(
                 item, supply.liveHolders(), excess - recalls.getExpectedRelease(item, supply.liveHolders()));
         return true;
     }
 
-    /** Low stores come first. A store without a cell gets nothing unless it is low, because a grant would create one. */
+    private boolean hasExcessStandby(Item item) {
+        return item.getTotalStandby() > 0
+                && (grants.getHeadroom(item) < 0 || item.getTotalHeld() > SlicePlan.getMaxLiveHeld(item));
+    }
+
+    /** Low stores come first. Of the others, only carriers get anything: a grant to any other would create a cell. */
     private void grantFreeUnits(Item item, SlicePlan plan) {
-        IntList indexes = new IntArrayList();
-        IntList laterIndexes = new IntArrayList();
         for (int i = 0; i < plan.stores.size(); i++) {
-            Session store = plan.stores.get(i);
-            if (isLow(item.getExclusive(store), plan.exclusiveParts[i]) || isSliceLow(item, store, plan.slices[i])) {
-                indexes.add(i);
-            } else if (item.hasCell(store)) {
-                laterIndexes.add(i);
+            if (isExclusiveLow(plan, i) || isSliceLow(plan, i)) {
+                grantPlannedUnits(item, plan, i);
             }
         }
-        if (item.mayHaveStandby()) {
-            indexes.addAll(laterIndexes);
-        }
-        for (int i : indexes) {
-            Session store = plan.stores.get(i);
-            grants.grantFromPool(item, store, plan.exclusiveParts[i] - item.getExclusive(store));
-            if (item.mayHaveStandby()) {
-                grants.grantStandby(item, store, Math.min(plan.slices[i] - item.getHeld(store), plan.getHeadroom()));
+        for (int i = 0; i < plan.stores.size() && item.mayHaveStandby(); i++) {
+            if (plan.isCarrier(i)) {
+                grantPlannedUnits(item, plan, i);
             }
+        }
+    }
+
+    private void grantPlannedUnits(Item item, SlicePlan plan, int index) {
+        Session store = plan.stores.get(index);
+        if (plan.exclusiveParts[index] > plan.currentExclusiveParts[index] && item.getPool() > 0) {
+            grants.grantFromPool(item, store, plan.exclusiveParts[index] - plan.currentExclusiveParts[index]);
+            plan.readCurrentSlice(index);
+        }
+        if (plan.slices[index] > plan.currentSlices[index] && plan.getHeadroom() > 0 && item.mayHaveStandby()) {
+            grants.grantStandby(
+                    item, store, Math.min(plan.slices[index] - plan.currentSlices[index], plan.getHeadroom()));
+            plan.readCurrentSlice(index);
         }
     }
 
@@ -133,66 +159,75 @@ final class Rebalancer {
         long missingExclusive = -Math.max(0, item.getPool());
         long missingHeld = -plan.getHeadroom();
         for (int i = 0; i < plan.stores.size(); i++) {
-            Session store = plan.stores.get(i);
-            long exclusive = item.getExclusive(store);
-            long held = item.getHeld(store);
-            boolean isExclusiveLow = isLow(exclusive, plan.exclusiveParts[i]);
-            missingExclusive += isExclusiveLow ? plan.exclusiveParts[i] - exclusive : 0;
-            missingHeld +=
-                    isExclusiveLow || isSliceLow(item, store, plan.slices[i]) ? Math.max(0, plan.slices[i] - held) : 0;
-            if (store.getDirectives().hasRecallOrDemotion(item.getKey())) {
-                missingExclusive -= exclusive - Recalls.getExpectedExclusive(item, store);
-                missingHeld -= held - Recalls.getExpectedHeld(item, store);
-            }
+            missingExclusive += isExclusiveLow(plan, i) ? plan.exclusiveParts[i] - plan.currentExclusiveParts[i] : 0;
+            missingHeld += isExclusiveLow(plan, i) || isSliceLow(plan, i)
+                    ? Math.max(0, plan.slices[i] - plan.currentSlices[i])
+                    : 0;
         }
         takeSurplus(
-                plan,
+                plan.currentSlices,
+                plan.slices,
                 missingHeld,
-                i -> Recalls.getExpectedHeld(item, plan.stores.get(i)) - plan.slices[i],
+                i -> Recalls.getExpectedHeld(item, plan.stores.get(i)),
                 i -> recalls.recallSlice(item, plan.stores.get(i), plan.slices[i]));
         takeSurplus(
-                plan,
+                plan.currentExclusiveParts,
+                plan.exclusiveParts,
                 missingExclusive,
-                i -> Recalls.getExpectedExclusive(item, plan.stores.get(i)) - plan.exclusiveParts[i],
+                i -> Recalls.getExpectedExclusive(item, plan.stores.get(i)),
                 i -> recalls.lowerExclusive(item, plan.stores.get(i), plan.exclusiveParts[i]));
     }
 
-    /** Calls {@code recall} for the indexes with the largest surplus, until their surplus covers {@code quantity}. */
+    /**
+     * Calls {@code recall} for the indexes furthest above their targets, until that and the recalls in flight cover {@code quantity}.
+     *
+     * @param expectedAtIndex the current value after the recalls in flight
+     */
     private static void takeSurplus(
-            SlicePlan plan, long quantity, IntToLongFunction surplusAtIndex, IntConsumer recall) {
+            long[] current, long[] targets, long quantity, IntToLongFunction expectedAtIndex, IntConsumer recall) {
         if (quantity <= 0) {
             return;
         }
-        long[] surpluses =
-                IntStream.range(0, plan.stores.size()).mapToLong(surplusAtIndex).toArray();
-        int[] donors = IntStream.range(0, surpluses.length)
-                .filter(i -> surpluses[i] > 0)
-                .toArray();
-        IntHeapPriorityQueue queue =
-                new IntHeapPriorityQueue(donors, (a, b) -> Long.compare(surpluses[b], surpluses[a]));
-        for (long remaining = quantity; remaining > 0 && !queue.isEmpty(); ) {
-            int index = queue.dequeueInt();
+        long remaining = quantity;
+        long[] surpluses = new long[current.length];
+        IntHeapPriorityQueue donors = new IntHeapPriorityQueue((a, b) -> Long.compare(surpluses[b], surpluses[a]));
+        for (int i = 0; i < current.length && remaining > 0; i++) {
+            long expected = current[i] > targets[i] ? expectedAtIndex.applyAsLong(i) : current[i];
+            remaining -= current[i] - expected;
+            surpluses[i] = expected - targets[i];
+            if (surpluses[i] > 0) {
+                donors.enqueue(i);
+            }
+        }
+        while (remaining > 0 && !donors.isEmpty()) {
+            int index = donors.dequeueInt();
             recall.accept(index);
             remaining -= surpluses[index];
         }
     }
 
+    private static boolean isExclusiveLow(SlicePlan plan, int index) {
+        return isLow(plan.currentExclusiveParts[index], plan.exclusiveParts[index]);
+    }
+
+    private static boolean isSliceLow(SlicePlan plan, int index) {
+        return isSliceLow(plan.currentSlices[index], plan.ownGoods[index], plan.slices[index]);
+    }
+
     /** A slice that lacks any of the store's own goods is low. */
-    private static boolean isSliceLow(Item item, Session store, long target) {
-        long held = item.getHeld(store);
-        return held < target && (isLow(held, target) || held < item.getStock(store));
+    private static boolean isSliceLow(long held, long ownGoods, long target) {
+        return held < target && (isLow(held, target) || held < ownGoods);
     }
 
     RebalancerImage toImage() {
-        return RebalancerImage.newBuilder()
-                .addAllItemIndexes(requestIndexByItem.keySet())
-                .addAllLedgerIndexes(requestIndexByItem.values())
-                .build();
+        RebalancerImage.Builder image = RebalancerImage.newBuilder();
+        requests.forEach(request -> image.addItemIndexes(request.itemIndex()).addLedgerIndexes(request.ledgerIndex()));
+        return image.build();
     }
 
     void restore(RebalancerImage image) {
         for (int i = 0; i < image.getItemIndexesCount(); i++) {
-            requestIndexByItem.put(image.getItemIndexes(i), image.getLedgerIndexes(i));
+            addRequest(image.getItemIndexes(i), image.getLedgerIndexes(i));
         }
     }
 }

@@ -64,12 +64,17 @@ record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts
 
     /** Lowers a store's exclusive part to {@code keptQuantity}. Its own goods and its margin stay in its slice. */
     void lowerExclusive(Escrow escrow, Session session, long keptQuantity) {
-        boolean keepsSlice = escrow instanceof Item item
-                && session.hasStockRecords()
-                && (item.getStock(session) > keptQuantity || item.getStandby(session) > 0);
+        boolean keepsSlice = session.hasStockRecords()
+                && (getOwnGoods(escrow, session) > keptQuantity || escrow.getStandby(session) > 0);
         if (!keepsSlice) {
             recallSlice(escrow, session, keptQuantity);
-        } else if (getExpectedExclusive(escrow, session) > keptQuantity) {
+        } else {
+            demoteUnits(escrow, session, keptQuantity);
+        }
+    }
+
+    void demoteUnits(Escrow escrow, Session session, long keptQuantity) {
+        if (getExpectedExclusive(escrow, session) > keptQuantity) {
             session.getDirectives().addDemotion(escrow.getKey(), keptQuantity);
             workCounts.recallCount++;
         }
@@ -100,15 +105,18 @@ record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts
     }
 
     /** Takes {@code quantity} off the holders' standby parts, margins before own goods. Returns what they could not cover. */
-    long recallStandby(Item item, List<Session> holders, long quantity) {
+    long recallStandby(Escrow escrow, List<Session> holders, long quantity) {
         long remaining = recallAbove(
-                item, holders, quantity, holder -> Math.max(getExpectedExclusive(item, holder), item.getStock(holder)));
-        return recallAbove(item, holders, remaining, holder -> getExpectedExclusive(item, holder));
+                escrow,
+                holders,
+                quantity,
+                holder -> Math.max(getExpectedExclusive(escrow, holder), getOwnGoods(escrow, holder)));
+        return recallAbove(escrow, holders, remaining, holder -> getExpectedExclusive(escrow, holder));
     }
 
     /** Takes {@code quantity} off the holders' slices, standby parts first. Returns what they could not cover. */
-    long recallSlices(Item item, List<Session> holders, long quantity) {
-        return recallAbove(item, holders, recallStandby(item, holders, quantity), _ -> 0);
+    long recallSlices(Escrow escrow, List<Session> holders, long quantity) {
+        return recallAbove(escrow, holders, recallStandby(escrow, holders, quantity), _ -> 0);
     }
 
     /** Returns the sessions in descending order of {@code surplus}. */
@@ -120,24 +128,28 @@ record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts
                 .toList();
     }
 
-    private long recallAbove(Item item, List<Session> holders, long quantity, ToLongFunction<Session> floor) {
+    private long recallAbove(Escrow escrow, List<Session> holders, long quantity, ToLongFunction<Session> floor) {
         if (quantity <= 0) {
             return 0;
         }
-        ToLongFunction<Session> getSurplus = holder -> getExpectedHeld(item, holder) - floor.applyAsLong(holder);
+        ToLongFunction<Session> getSurplus = holder -> getExpectedHeld(escrow, holder) - floor.applyAsLong(holder);
         long remaining = quantity;
         for (Session holder : sortBySurplus(holders, getSurplus)) {
             long surplus = getSurplus.applyAsLong(holder);
             if (remaining <= 0 || surplus <= 0) {
                 break;
             }
-            if (!isOverdue(item, holder)) {
+            if (!isOverdue(escrow, holder)) {
                 long released = Math.clamp(remaining, Math.ceilDiv(surplus, 2), surplus);
-                recallSlice(item, holder, getExpectedHeld(item, holder) - released);
+                recallSlice(escrow, holder, getExpectedHeld(escrow, holder) - released);
                 remaining -= released;
             }
         }
         return Math.max(0, remaining);
+    }
+
+    private static long getOwnGoods(Escrow escrow, Session session) {
+        return escrow instanceof Item item ? item.getStock(session) : 0;
     }
 
     private static long getKeptQuantity(DirectiveQueue.@Nullable Recall recall) {

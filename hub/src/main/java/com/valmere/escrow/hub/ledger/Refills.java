@@ -7,13 +7,14 @@ import java.util.List;
 /**
  * Reacts to a change of a key with the grants that need no look at other stores, and leaves the rest to the {@link Rebalancer}.
  */
-record Refills(Sessions sessions, AllocationPolicy policy, Grants grants, Rebalancer rebalancer) {
+record Refills(
+        Sessions sessions, AllocationPolicy policy, Grants grants, Rebalancer rebalancer, BalanceSlices balanceSlices) {
     /** Tops up the slice of a store that has just used the key, unless others wait for the pool. */
     void refillSlice(Escrow escrow, Session session) {
         if (escrow instanceof Item item) {
             refillItem(item, session);
         } else if (acceptsRefills(escrow)) {
-            grants.grantFromPool(escrow, session, policy.getBalanceRefill(escrow, session));
+            balanceSlices.refillSlice(escrow, session);
         }
     }
 
@@ -59,7 +60,7 @@ record Refills(Sessions sessions, AllocationPolicy policy, Grants grants, Rebala
 
     private void refillItem(Item item, Session session) {
         if (item.mayHaveStandby()) {
-            rebalancer.requestPass(item);
+            rebalancer.requestPassIfLow(item, session);
         }
         if (!acceptsRefills(item)) {
             return;

@@ -13,12 +13,9 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
@@ -29,9 +26,7 @@ record ReportMerger(
         Sessions sessions,
         SessionCommands sessionCommands,
         Accounts accounts,
-        Refills refills,
-        Counts counts,
-        SellOutDetector sellOutDetector,
+        SumApplier.Parts parts,
         Borrows borrows,
         Denials denials,
         Settlement settlement,
@@ -94,8 +89,7 @@ record ReportMerger(
         session.stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
         for (Report report : reports) {
-            KeySumsReader.forEach(
-                    report.getSums(), sum -> applySum(session, sum, true, new LongAVLTreeSet(), Runnable::run));
+            new SumApplier(parts, session, true).applyWithoutGrants(report.getSums());
             report.getSupplierChargesList().stream()
                     .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
@@ -156,7 +150,7 @@ record ReportMerger(
 
     private void mergeStagedReports(Session session, Report lastReport) {
         if (lacksStockRecords(lastReport, session)) {
-            counts.stockRecords().sendAllRecords(session);
+            parts.counts().stockRecords().sendAllRecords(session);
         }
         List<Report> reports = session.takeStagedReports();
         boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
@@ -170,7 +164,7 @@ record ReportMerger(
             claimedKeys.addAll(watchedKeys.getTouched());
             sessionCommands.sendFenceDirectives(session, lastReport.getCatalogSize());
         }
-        counts.foundLimits().catchUp(session);
+        parts.counts().foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
 
         for (Report report : reports) {
@@ -182,88 +176,28 @@ record ReportMerger(
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
         // Otherwise a recovery that lapses once would leave the slices that its cut emptied to a borrow each.
-        cancelledKeys.longStream().filter(Keys::isItem).forEach(key -> refills.refillSlice(table.get(key), session));
+        cancelledKeys.forEach(key -> repeatCancelledWork(table.get(key), session));
         sessions.markForReview(session);
     }
 
-    /** Applies the sums of {@code reports}, makes the grants that follow from them, and returns the overdrawn keys. */
+    /** Returns the overdrawn keys. */
     private LongSortedSet applySums(Session session, List<Report> reports, boolean isNewEpoch) {
-        // A later report may spend standby units that an earlier one credits, so a grant between them would be
-        // unbacked.
-        List<Runnable> deferredGrants = new ArrayList<>();
-        Consumer<Runnable> grantScheduler =
-                reports.size() > 1 && session.hasStockRecords() ? deferredGrants::add : Runnable::run;
-        LongSortedSet overdrawnKeys = new LongAVLTreeSet();
-        for (Report report : reports) {
-            KeySumsReader.forEach(report.getSums(), keys -> table.prefetch(keys, session), sum -> {
-                Escrow escrow = applySum(session, sum, isNewEpoch, overdrawnKeys, grantScheduler);
-                refillIfUsed(escrow, session, sum, isNewEpoch, grantScheduler);
-            });
-            workCounts.mergedEntryCount += report.getSums().getKeyCount();
+        SumApplier applier = new SumApplier(parts, session, isNewEpoch);
+        for (int i = 0; i < reports.size(); i++) {
+            applier.applyWithGrants(reports.get(i).getSums(), i == reports.size() - 1);
+            workCounts.mergedEntryCount += reports.get(i).getSums().getKeyCount();
         }
-        deferredGrants.forEach(Runnable::run);
-        return overdrawnKeys;
+        return applier.getOverdrawnKeys();
     }
 
-    /** Applies one key's sums, and adds the key to {@code overdrawnKeys} if no slice backed a debit. */
-    private Escrow applySum(
-            Session session,
-            KeySum sum,
-            boolean isBacklog,
-            LongSortedSet overdrawnKeys,
-            Consumer<Runnable> grantScheduler) {
-        Escrow escrow = accounts.getOrPark(sum.key);
-        long heldChange = sum.retained - sum.spent - sum.released;
-        // A store can spend more than its record only after a forced retirement. That is an overdraft too.
-        boolean isOverdrawn =
-                sum.overdraft > 0 || (sum.spent > 0 && sum.spent > escrow.getHeld(session) + sum.retained);
-        if (heldChange != 0 || sum.standbyChange != 0) {
-            session.changeSlice(escrow, heldChange, sum.standbyChange);
-        }
-        accounts.addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
+    private void repeatCancelledWork(Escrow escrow, Session session) {
         if (escrow instanceof Item item) {
-            applyItemSum(item, session, sum, isBacklog, grantScheduler);
-        }
-        if (isOverdrawn && escrow.getPool() < 0) {
-            overdrawnKeys.add(sum.key);
-        }
-        watchedKeys.touchIfNeeded(escrow);
-        return escrow;
-    }
-
-    private void applyItemSum(
-            Item item, Session session, KeySum sum, boolean isBacklog, Consumer<Runnable> grantScheduler) {
-        long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
-        item.addSold(sold);
-        if (sold > 0) {
-            item.getDemand().addSales(session, sold, clock.getElapsedMs());
-        }
-        // Hours of backlog would make an ordinary item look like a flash sale, and shrink its slices everywhere.
-        if (sold > 0 && !isBacklog) {
-            sellOutDetector.addRecentSales(item, sold);
-        }
-        if (sum.isCarried) {
-            long received = sum.retained + counts.applyStockSums(item, session, sum);
-            if (received > 0) {
-                grantScheduler.accept(() -> refills.grantOwnGoods(item, session, received));
+            parts.refills().refillSlice(item, session);
+            if (item.mayHaveStandby()) {
+                parts.refills().requestPassIfPlanned(item);
             }
-        }
-    }
-
-    /** After a single report, the refill directly follows the key's sums, while its row is in the CPU cache. */
-    private void refillIfUsed(
-            Escrow escrow, Session session, KeySum sum, boolean isNewEpoch, Consumer<Runnable> grantScheduler) {
-        // A refill after a mere release would undo the recall.
-        boolean isUsed = sum.credited > 0 || (sum.spent > 0 && Keys.isItem(sum.key));
-        // A long cut touches far more accounts than items, and they can wait for their next purchase.
-        if (isUsed && (!isNewEpoch || Keys.isItem(sum.key))) {
-            grantScheduler.accept(() -> refills.refillSlice(escrow, session));
-        }
-        // The review of a watched item gives the released units to those that wait for them.
-        if (escrow instanceof Item item
-                && (sum.released > 0 || sum.standbyChange != 0)
-                && !item.hasFlag(Escrow.Flag.WATCHED)) {
-            refills.requestPassIfPlanned(item);
+        } else {
+            parts.refills().balanceSlices().restoreReserve(escrow, session);
         }
     }
 
@@ -278,11 +212,25 @@ record ReportMerger(
         records.actions.addChargeOnce(session.getStore(), charge);
     }
 
+    /** Shrinks the borrow to the balance. A prefetch that would add nothing is denied, so that the store stops asking. */
+    private void addPrefetch(Escrow escrow, Session session, long maxQuantity) {
+        long quantity = Math.min(maxQuantity, escrow.getBalance());
+        if (quantity > escrow.getExclusive(session)
+                && parts.refills().balanceSlices().hasCapacityFor(escrow, session)) {
+            borrows.queueBorrow(escrow.getKey(), session, quantity);
+            watchedKeys.markForReview(escrow);
+        } else {
+            denials.denyBorrow(escrow, session, maxQuantity, escrow.getExclusive(session));
+        }
+    }
+
     private void addBorrow(Session session, Borrow borrow) {
         workCounts.borrowCount++;
         Escrow escrow = table.find(borrow.getKey());
         if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
             denials.denyUnknownKey(borrow.getKey(), session);
+        } else if (borrow.getIsPrefetch()) {
+            addPrefetch(escrow, session, borrow.getQuantity());
         } else if (borrow.getQuantity() > 0) {
             borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity());
             watchedKeys.markForReview(escrow);

@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.ledger;
 import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Holder;
-import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.hub.wire.SessionView;
@@ -203,15 +202,15 @@ final class Session implements Holder {
     /** Changes the store's slice by {@code quantity}, and its standby part by {@code standbyQuantity}. */
     void changeSlice(Escrow escrow, long quantity, long standbyQuantity) {
         long oldStandby = escrow.getStandby(this);
-        if (!(escrow instanceof Item item) || (oldStandby == 0 && standbyQuantity == 0)) {
+        if (oldStandby == 0 && standbyQuantity == 0) {
             addHeld(escrow, quantity);
             return;
         }
         // The shard may have dropped the slice that the store reports on, and then no promotion is in flight.
-        boolean isDropped = isRetired || item.getHeld(this) + quantity < 0;
-        addHeld(item, quantity);
+        boolean isDropped = isRetired || escrow.getHeld(this) + quantity < 0;
+        addHeld(escrow, quantity);
         long minStandby = isDropped ? 0 : -Quantities.LIMIT;
-        item.setStandby(this, Math.clamp(oldStandby + standbyQuantity, minStandby, item.getHeld(this)));
+        escrow.setStandby(this, Math.clamp(oldStandby + standbyQuantity, minStandby, escrow.getHeld(this)));
     }
 
     /** A release never takes the slice below 0. */

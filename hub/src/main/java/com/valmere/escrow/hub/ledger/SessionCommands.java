@@ -49,7 +49,8 @@ record SessionCommands(
     private void reviewWatchedKeys(KeyQuantities entries) {
         for (int i = 0; i < entries.getKeysCount(); i++) {
             Escrow escrow = table.get(entries.getKeys(i));
-            if (escrow.hasFlag(Escrow.Flag.WATCHED)) {
+            // A standby grant may have followed the recall, so an account may still need a trim.
+            if (escrow.hasFlag(Escrow.Flag.WATCHED) || (escrow.isAccount() && escrow.mayHaveStandby())) {
                 watchedKeys.markForReview(escrow);
             }
         }

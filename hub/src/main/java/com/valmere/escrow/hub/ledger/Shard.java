@@ -50,11 +50,16 @@ final class Shard {
         watchedKeys = new WatchedKeys(table);
         records = new Records(recordFile, new RecordIds(shard, shardCount), sessions, restores, clock, settings);
         RationingPolicy rationing = new RationingPolicy(sessions, sellOutDetector, clock);
-        AllocationPolicy policy = new AllocationPolicy(sessions, rationing, settings, clock, shardCount);
+        AllocationPolicy policy = new AllocationPolicy(sessions, rationing, settings, clock);
         Recalls recalls = new Recalls(policy, clock, workCounts);
         grants = new Grants(sessions, policy, recalls, settings, workCounts);
         rebalancer = new Rebalancer(table, sessions, grants, watchedKeys, clock);
-        refills = new Refills(sessions, policy, grants, rebalancer);
+        refills = new Refills(
+                sessions,
+                policy,
+                grants,
+                rebalancer,
+                new BalanceSlices(sessions, grants, recalls, watchedKeys, shardCount));
         stockRecords = new StockRecords(table);
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
@@ -74,9 +79,7 @@ final class Shard {
                 sessions,
                 sessionCommands,
                 accounts,
-                refills,
-                counts,
-                sellOutDetector,
+                new SumApplier.Parts(table, accounts, refills, counts, sellOutDetector, watchedKeys, clock),
                 borrows,
                 denials,
                 settlement,
@@ -192,14 +195,21 @@ final class Shard {
         adjustments.advanceRemovals(escrow);
         boolean hasRemoval = adjustments.getWaitingKeys().contains(key);
         denials.liftStaleMarkers(escrow);
-        boolean hadBorrowers = borrows.getKeys().contains(key);
+        long oldExclusive = escrow.getTotalExclusive();
         borrows.serveBorrowers(escrow, !hasRemoval);
-        boolean hasExcessStandby = escrow instanceof Item item && rebalancer.trimStandby(item);
+        // The report of a borrower's sale rebalances the key. Doing that now could recall the units before they are
+        // sold.
+        boolean awaitsSale =
+                escrow.getTotalExclusive() > oldExclusive || borrows.getKeys().contains(key);
+        if (!(escrow instanceof Item) && !awaitsSale) {
+            refills.balanceSlices().trimStandby(escrow);
+        }
+        boolean hasExcessStandby = escrow instanceof Item item
+                ? rebalancer.trimStandby(item)
+                : refills.balanceSlices().hasUnreachableExcess(escrow);
         boolean mustStayWatched =
                 isAwaited(key) || hasExcessStandby || escrow.isOvercommitted() || denials.hasMarkers(key);
-        // After a borrow, the sale's report requests the pass. An earlier one could recall the units before they are
-        // sold.
-        if (!mustStayWatched && !hadBorrowers && escrow instanceof Item item) {
+        if (!mustStayWatched && !awaitsSale && escrow instanceof Item item) {
             refills.requestPassIfPlanned(item);
         }
         return mustStayWatched;

@@ -12,25 +12,29 @@ import java.util.function.IntToLongFunction;
  */
 final class SlicePlan {
     /** Live slices stay within this multiple of the balance, so that a sold-out item leaves no standby behind. */
-    static final int MAX_BALANCE_MULTIPLE = Integer.getInteger("tune.multiple", 2);
+    private static final int MAX_BALANCE_MULTIPLE = Integer.getInteger("tune.multiple", 2);
     /** Nearly every line is at most this many units, so a store with as many rarely borrows, whatever its record says. */
-    private static final int MIN_EXCLUSIVE_LINE_COUNT = Integer.getInteger("tune.floor", 6);
+    private static final int MIN_EXCLUSIVE_LINE_COUNT = Integer.getInteger("tune.floor", 5);
 
     private static final int ABOVE = Integer.getInteger("tune.above", 99);
     private static final int POOL = Integer.getInteger("tune.pool", 1 << 30);
     private static final boolean BY_RECORD = Boolean.getBoolean("tune.byrecord");
     /** A stock record is rarely too low by more. */
-    private static final int MAX_MARGIN_LINE_COUNT = Integer.getInteger("tune.margin", 12);
+    private static final int MAX_MARGIN_LINE_COUNT = Integer.getInteger("tune.margin", 6);
+
+    /** A larger slice rarely runs out in a cut, and its margin would only use up the limit that a reclaim needs. */
+    private static final int MAX_LEVEL_LINE_COUNT = Integer.getInteger("tune.level", 18);
 
     final List<Session> stores;
     final long[] slices;
     final long[] exclusiveParts;
+    final long[] currentSlices;
+    final long[] currentExclusiveParts;
+    final long[] ownGoods;
 
     private final Item item;
     private final long maxTotalHeld;
-    private final long[] currentSlices;
-    private final long[] currentExclusiveParts;
-    private final long[] ownGoods;
+
     private final long[] unassignedShares;
     /** The quantity of a line for a store that carries the item, and 0 for any other. */
     private final long[] lineQuantities;
@@ -51,9 +55,32 @@ final class SlicePlan {
         long[] entitlements = createColumn(i -> ownGoods[i] + unassignedShares[i]);
         long balance = Math.max(0, item.getBalance());
         long heldByOthers = item.getTotalHeld() - Arrays.stream(currentSlices).sum();
-        maxTotalHeld = Math.min(balance + oversellLimit, heldByOthers + MAX_BALANCE_MULTIPLE * balance);
+        maxTotalHeld = Math.min(balance + oversellLimit, heldByOthers + getMaxLiveHeld(item));
         planSlices(entitlements, maxTotalHeld - heldByOthers);
         planExclusiveParts(entitlements);
+    }
+
+    static long getMaxLiveHeld(Item item) {
+        return MAX_BALANCE_MULTIPLE * Math.max(0, item.getBalance());
+    }
+
+    static long getMaxSlice(long entitlement, long lineQuantity) {
+        return Math.clamp(
+                MAX_LEVEL_LINE_COUNT * lineQuantity, entitlement, entitlement + MAX_MARGIN_LINE_COUNT * lineQuantity);
+    }
+
+    static long getMaxExclusive(long entitlement, long lineQuantity) {
+        return Math.max(entitlement, MIN_EXCLUSIVE_LINE_COUNT * lineQuantity);
+    }
+
+    boolean isCarrier(int index) {
+        return lineQuantities[index] > 0;
+    }
+
+    /** Call after a grant to the store at {@code index}. */
+    void readCurrentSlice(int index) {
+        currentSlices[index] = item.getHeld(stores.get(index));
+        currentExclusiveParts[index] = item.getExclusive(stores.get(index));
     }
 
     /** Returns how much the slices may still grow now. */
@@ -66,7 +93,7 @@ final class SlicePlan {
         budget = WaterFill.raise(slices, entitlements, currentSlices, budget);
         // Unlocated stock has no margin: its part of the limit stays free for reclaim.
         long reclaimReserve = (long) Math.ceil((double) budget * item.getUnassigned() / Math.max(1, item.getBalance()));
-        long[] caps = createColumn(i -> entitlements[i] + MAX_MARGIN_LINE_COUNT * lineQuantities[i]);
+        long[] caps = createColumn(i -> getMaxSlice(entitlements[i], lineQuantities[i]));
         WaterFill.raise(slices, caps, currentSlices, budget - reclaimReserve);
     }
 

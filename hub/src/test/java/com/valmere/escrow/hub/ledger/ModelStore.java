@@ -79,8 +79,8 @@ final class ModelStore {
         stockRecords.merge(key, -quantity, Long::sum);
         events.add((sums, _) -> {
             sums.addSpent(key, quantity);
+            sums.addStandbyChange(key, standbyChange);
             if (Keys.isItem(key)) {
-                sums.addStandbyChange(key, standbyChange);
                 sums.addStockChange(key, -quantity);
             }
         });

@@ -201,7 +201,9 @@ class RandomScheduleTest {
                             .mapToLong(store -> store.getExclusive(key))
                             .sum())
                     .isLessThanOrEqualTo(Math.max(0, balance));
-            if (isItem) {
+            if (!isItem) {
+                assertThat(slices).isLessThanOrEqualTo(2 * Math.max(0, balance));
+            } else {
                 assertThat(slices)
                         .isLessThanOrEqualTo(Math.max(
                                 0,

@@ -63,8 +63,8 @@ class SessionTest {
                 .isLessThan(chain.getStore(2).getSlice(key));
         assertThat(chain.getItem(key).getHeld())
                 .isEqualTo(target + chain.getStore(2).getSlice(key));
-        assertThat(store.getSlice(lateKey)).isBetween(484L, 485L);
-        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(969);
+        assertThat(store.getSlice(lateKey)).isEqualTo(485);
+        assertThat(chain.getItem(lateKey).getHeld()).isEqualTo(970);
     }
 
     @Test

@@ -26,8 +26,8 @@ class StandbyTest {
     void eachStoreHoldsItsOwnGoodsAndTheSmallestSlicesGetTheMargin() {
         long key = chain.addDeliveredItem(1, 3, 32);
 
-        assertThat(chain.stores).extracting(store -> store.getSlice(key)).containsExactly(8L, 8L, 32L);
-        assertThat(chain.stores).extracting(store -> store.getExclusive(key)).containsExactly(6L, 6L, 24L);
+        assertThat(chain.stores).extracting(store -> store.getSlice(key)).containsExactly(7L, 9L, 32L);
+        assertThat(chain.stores).extracting(store -> store.getExclusive(key)).containsExactly(5L, 5L, 26L);
         assertThat(listOvercommittedItems()).isEmpty();
     }
 
@@ -37,11 +37,11 @@ class StandbyTest {
         chain.cutStore(first);
         assertThat(listOvercommittedItems()).hasSize(1);
 
-        assertThat(first.spend(key, 8)).isTrue();
+        assertThat(first.spend(key, 7)).isTrue();
         chain.healStore(first);
 
         assertThat(chain.getCompensations()).isEmpty();
-        assertThat(chain.getItem(key).getExclusive()).isLessThanOrEqualTo(28);
+        assertThat(chain.getItem(key).getExclusive()).isLessThanOrEqualTo(29);
         assertThat(third.getSlice(key)).isEqualTo(32);
     }
 

@@ -2,7 +2,6 @@ package com.valmere.escrow.store.api;
 
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves a till's writes on the leader. One that its slices cover takes a single Raft commit. */
 final class TillWrites {
     private static final long CATALOG_POLL_INTERVAL_MS = 25;
+
+    /** Covers nearly every redemption, and leaves a large balance to the other stores that share it. */
+    private static final long PREFETCHED_POINTS = 5_000;
 
     private static final HttpResponse PREFETCH_RESPONSE =
             new HttpResponse(202, HttpResponse.JSON, "{}".getBytes(StandardCharsets.UTF_8), Map.of());
@@ -80,7 +82,7 @@ final class TillWrites {
             quantities.addTo(line.itemKey(), line.quantity());
         }
         if (prefetch.accountKey() != Operation.NO_ACCOUNT) {
-            quantities.put(prefetch.accountKey(), Limits.MAX_QUANTITY);
+            quantities.put(prefetch.accountKey(), PREFETCHED_POINTS);
         }
         quantities
                 .long2LongEntrySet()

@@ -118,6 +118,7 @@ public final class Borrows {
             borrows.add(Borrow.newBuilder()
                     .setKey(entry.getLongKey())
                     .setQuantity(quantity)
+                    .setIsPrefetch(state.isUpgraded() && demand.needs.isEmpty() && Keys.isAccount(entry.getLongKey()))
                     .build());
             return false;
         });
@@ -191,7 +192,7 @@ public final class Borrows {
         long slice = state.getSlices().getExclusive(key);
         demand.isInFlight = false;
         demand.obtainable = Limits.MAX_BALANCE;
-        if (slice >= demand.prefetchQuantity) {
+        if (slice >= demand.prefetchQuantity || Keys.isAccount(key)) {
             demand.prefetchQuantity = 0;
         }
         demand.addCoveredWaiters(slice, affected);
@@ -227,7 +228,8 @@ public final class Borrows {
             }
             quantity += need.quantity();
         }
-        return nowMs < demand.prefetchExpiryTimeMs ? Math.max(quantity, demand.prefetchQuantity) : quantity;
+        // A waiting sale must not depend on a larger prefetch.
+        return quantity == 0 && nowMs < demand.prefetchExpiryTimeMs ? demand.prefetchQuantity : quantity;
     }
 
     private void requestBorrow(long key, Demand demand) {

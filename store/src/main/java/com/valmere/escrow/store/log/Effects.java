@@ -158,6 +158,9 @@ public final class Effects {
         addEffect(sink, Sum.CREDITED, key, quantity);
         if ((outcome.getPartitionedShards() >>> (Keys.getShard(key, shardCount) - 1) & 1) != 0) {
             addEffect(sink, Sum.RETAINED, key, quantity);
+            if (Keys.isAccount(key) && outcome.getFormatVersion() > FormatVersion.V1) {
+                addEffect(sink, Sum.STANDBY_CHANGE, key, quantity);
+            }
         }
     }
 

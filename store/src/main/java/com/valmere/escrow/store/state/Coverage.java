@@ -134,10 +134,12 @@ final class Coverage {
             return;
         }
         long spendable = state.getSessionOfKey(key).isLive() ? exclusive : getPartitionedQuantity(key);
-        if (Keys.isItem(key) && spendable > exclusive) {
+        long spentStandby = Math.min(
+                Math.min(spendable, quantity) - exclusive, state.getSlices().getStandby(key));
+        if (spentStandby > 0) {
             standbyChanges = Objects.requireNonNullElseGet(standbyChanges, StandbyChanges::newBuilder)
                     .addKeys(key)
-                    .addQuantities(exclusive - Math.min(spendable, quantity));
+                    .addQuantities(-spentStandby);
         }
         if (spendable < quantity) {
             shortDebits.add(new ShortDebit(key, quantity, spendable));

@@ -21,12 +21,10 @@ public final class SliceDigests {
     }
 
     private static long hashKey(StoreState state, long key) {
-        long hash = SliceDigest.hashSlice(key, state.getSlices().getSlice(key));
-        if (!Keys.isItem(key)) {
-            return hash;
-        }
-        return hash
+        return SliceDigest.hashSlice(key, state.getSlices().getSlice(key))
                 + SliceDigest.hashStandby(key, state.getSlices().getStandby(key))
-                + SliceDigest.hashStock(key, state.getStockRecords().getStock(key));
+                + (Keys.isItem(key)
+                        ? SliceDigest.hashStock(key, state.getStockRecords().getStock(key))
+                        : 0);
     }
 }

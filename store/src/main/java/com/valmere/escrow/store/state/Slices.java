@@ -5,18 +5,18 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.stream.LongStream;
 
 /**
- * The store's slice of each key: an exclusive part and, for an item, a standby part that only a partitioned session may
+ * The store's slice of each key: an exclusive part and, except for a gift card, a standby part that only a partitioned session may
  * spend. Items are dense; only a few accounts and gift cards have a slice here.
  */
 public final class Slices {
     private final ItemColumn exclusiveParts;
     private final ItemColumn standbyParts = new ItemColumn();
-    private final Long2LongOpenHashMap sparseSlices = new Long2LongOpenHashMap();
+    private final SparseColumn sparseExclusiveParts = new SparseColumn();
+    private final SparseColumn sparseStandbyParts = new SparseColumn();
 
     Slices(ItemColumn exclusiveParts) {
         this.exclusiveParts = exclusiveParts;
@@ -28,11 +28,11 @@ public final class Slices {
     }
 
     public long getExclusive(long key) {
-        return Keys.isItem(key) ? exclusiveParts.getValue(key) : sparseSlices.get(key);
+        return Keys.isItem(key) ? exclusiveParts.getValue(key) : sparseExclusiveParts.getValue(key);
     }
 
     public long getStandby(long key) {
-        return Keys.isItem(key) ? standbyParts.getValue(key) : 0;
+        return Keys.isItem(key) ? standbyParts.getValue(key) : sparseStandbyParts.getValue(key);
     }
 
     /** Returns whether the whole slices have the items of {@code request}, as a partitioned store needs them. */
@@ -49,49 +49,42 @@ public final class Slices {
         long exclusive = requireNonNegative("exclusive", key, Math.addExact(getExclusive(key), quantity));
         if (Keys.isItem(key)) {
             exclusiveParts.setValue(key, exclusive);
-        } else if (exclusive == 0) {
-            sparseSlices.remove(key);
         } else {
-            sparseSlices.put(key, exclusive);
+            sparseExclusiveParts.setValue(key, exclusive);
         }
     }
 
-    void addStandby(long itemKey, long quantity) {
-        standbyParts.setValue(
-                itemKey, requireNonNegative("standby", itemKey, Math.addExact(getStandby(itemKey), quantity)));
+    void addStandby(long key, long quantity) {
+        long standby = requireNonNegative("standby", key, Math.addExact(getStandby(key), quantity));
+        if (Keys.isItem(key)) {
+            standbyParts.setValue(key, standby);
+        } else {
+            sparseStandbyParts.setValue(key, standby);
+        }
     }
 
     /** Returns the accounts and gift cards that have a slice. */
     LongStream streamSparseKeys() {
-        return sparseSlices.keySet().longStream();
+        return LongStream.concat(
+                sparseExclusiveParts.streamKeys(),
+                sparseStandbyParts.streamKeys().filter(key -> getExclusive(key) == 0));
     }
 
     void readFrom(CodedInputStream input, boolean hasStandbyParts) throws IOException {
         exclusiveParts.readFrom(input);
-        for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
-            sparseSlices.put(input.readFixed64(), input.readUInt64());
-        }
+        sparseExclusiveParts.readFrom(input);
         if (hasStandbyParts) {
             standbyParts.readFrom(input);
+            sparseStandbyParts.readFrom(input);
         }
     }
 
     SnapshotPart captureSnapshot(boolean hasStandbyParts) {
         return SnapshotPart.concatenateParts(
                 exclusiveParts.captureSnapshot(),
-                captureSparseSlices(),
-                hasStandbyParts ? standbyParts.captureSnapshot() : SnapshotPart.EMPTY);
-    }
-
-    private SnapshotPart captureSparseSlices() {
-        Long2LongOpenHashMap sparse = sparseSlices.clone();
-        return output -> {
-            output.writeUInt32NoTag(sparse.size());
-            for (Long2LongMap.Entry slice : Long2LongMaps.fastIterable(sparse)) {
-                output.writeFixed64NoTag(slice.getLongKey());
-                output.writeUInt64NoTag(slice.getLongValue());
-            }
-        };
+                sparseExclusiveParts.captureSnapshot(),
+                hasStandbyParts ? standbyParts.captureSnapshot() : SnapshotPart.EMPTY,
+                hasStandbyParts ? sparseStandbyParts.captureSnapshot() : SnapshotPart.EMPTY);
     }
 
     private static long requireNonNegative(String part, long key, long quantity) {

@@ -8,8 +8,8 @@ import java.util.function.IntConsumer;
  * One small hash table per key, from store to that store's cell, all in one {@link PagedLongs}.
  *
  * <p>A table is named by a long that its key's row holds: address, cell count and log2 of the capacity; 0 is the
- * empty table. A cell's first long has its flags, its store and its demand as a float, and the second has the slice. An
- * item's cell also has the standby part and the stock record. Cells are never removed.
+ * empty table. A cell's first long has its flags, its store and its demand as a float, and the slice and its
+ * standby part follow. An item's cell also has the stock record. Cells are never removed.
  */
 final class Cells {
     static final int ABSENT = -1;
@@ -17,7 +17,8 @@ final class Cells {
     static final int HELD = 1;
     static final int STANDBY = 2;
     static final int STOCK = 3;
-    static final int BALANCE_CELL_SIZE = 2;
+    static final int V1_CELL_SIZE = 2;
+    static final int BALANCE_CELL_SIZE = 3;
     static final int ITEM_CELL_SIZE = 4;
 
     static final long CARRIED_FLAG = 1L << 63;

@@ -19,8 +19,11 @@ public sealed class Escrow permits Item {
     private static final int IMPORTED = 6;
     static final int CELL_TABLE = 7;
 
-    /** In longs: one cache line. */
-    static final int ROW_SIZE = 8;
+    /** A row of snapshot version 1 lacks the later fields. */
+    static final int V1_ROW_SIZE = 8;
+
+    private static final int TOTAL_STANDBY = 8;
+    static final int ROW_SIZE = 9;
 
     private static final int FLAG_BIT_COUNT = 8;
     private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
@@ -134,9 +137,14 @@ public sealed class Escrow permits Item {
         return get(TOTAL_HELD);
     }
 
-    /** Returns the sum of all standby parts. Only an item has them. */
+    /** Returns the sum of all standby parts. A gift card has none. */
     public long getTotalStandby() {
-        return 0;
+        return get(TOTAL_STANDBY);
+    }
+
+    /** Returns false if every slice is wholly exclusive, and stays so. */
+    public boolean mayHaveStandby() {
+        return getTotalStandby() != 0;
     }
 
     public long getTotalExclusive() {
@@ -161,7 +169,10 @@ public sealed class Escrow permits Item {
 
     /** Returns the part of the slice that the store may spend while it is live. */
     public long getExclusive(Holder holder) {
-        return getHeld(holder);
+        int cell = findCell(holder);
+        return cell == Cells.ABSENT
+                ? getImplicitHeld(holder)
+                : cells.get(cell, Cells.HELD) - cells.get(cell, Cells.STANDBY);
     }
 
     public void setHeld(Holder holder, long held) {
@@ -175,7 +186,13 @@ public sealed class Escrow permits Item {
 
     /** Returns the rest of the slice. It is negative while a promotion is in flight to a store that lacks the units. */
     public long getStandby(Holder holder) {
-        return 0;
+        return getCellField(holder, Cells.STANDBY);
+    }
+
+    public void setStandby(Holder holder, long standby) {
+        int cell = getOrAddCell(holder);
+        add(TOTAL_STANDBY, standby - cells.get(cell, Cells.STANDBY));
+        cells.set(cell, Cells.STANDBY, standby);
     }
 
     /** Returns whether the store has ever had an explicit slice or demand. */
@@ -206,6 +223,11 @@ public sealed class Escrow permits Item {
 
     final int findCell(Holder holder) {
         return cells.find(get(CELL_TABLE), holder.getStore());
+    }
+
+    final long getCellField(Holder holder, int field) {
+        int cell = findCell(holder);
+        return cell == Cells.ABSENT ? 0 : cells.get(cell, field);
     }
 
     final int getOrAddCell(Holder holder) {

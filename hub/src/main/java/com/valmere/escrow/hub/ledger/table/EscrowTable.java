@@ -2,11 +2,11 @@ package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.replication.PagedLongs;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * the order of their creation.
  */
 public final class EscrowTable {
-    private static final int ABSENT = -1;
 
     private final int shard;
     private final int shardCount;
@@ -26,7 +25,7 @@ public final class EscrowTable {
     private final Cells itemCells;
 
     /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
-    private final Long2IntOpenHashMap balanceIndexByKey = new Long2IntOpenHashMap();
+    private final BalanceIndex balanceIndex;
 
     /** Keeps the compiler from removing the reads of {@link #prefetch}. */
     @SuppressWarnings("UnusedVariable")
@@ -51,7 +50,7 @@ public final class EscrowTable {
         this.itemCellMemory = itemCellMemory;
         this.balanceCells = new Cells(balanceCellMemory, Cells.BALANCE_CELL_SIZE);
         this.itemCells = new Cells(itemCellMemory, Cells.ITEM_CELL_SIZE);
-        balanceIndexByKey.defaultReturnValue(ABSENT);
+        this.balanceIndex = new BalanceIndex(balanceRows);
     }
 
     /** Returns whether {@code key} belongs to this shard and, if it names an item, whether that exists. */
@@ -64,8 +63,8 @@ public final class EscrowTable {
         if (Keys.isItem(key)) {
             return getItem(Keys.getItemIndex(key, shardCount));
         }
-        int index = balanceIndexByKey.get(key);
-        return index == ABSENT ? null : getBalance(index);
+        int index = balanceIndex.find(key);
+        return index == BalanceIndex.ABSENT ? null : getBalance(index);
     }
 
     public Escrow get(long key) {
@@ -81,9 +80,13 @@ public final class EscrowTable {
      * dependent cache misses; in these short loops the misses of different keys overlap instead.
      */
     public void prefetch(long[] keys, Holder holder) {
+        for (long key : keys) {
+            prefetchSink += Keys.isItem(key) ? 0 : balanceIndex.readFirstProbe(key);
+        }
         int[] indexes = new int[keys.length];
         for (int i = 0; i < keys.length; i++) {
-            indexes[i] = Keys.isItem(keys[i]) ? Keys.getItemIndex(keys[i], shardCount) : balanceIndexByKey.get(keys[i]);
+            indexes[i] =
+                    Keys.isItem(keys[i]) ? Keys.getItemIndex(keys[i], shardCount) : balanceIndex.findCandidate(keys[i]);
         }
         long[] cellTables = new long[keys.length];
         for (int i = 0; i < keys.length; i++) {
@@ -91,7 +94,7 @@ public final class EscrowTable {
                 int address = indexes[i] * Item.ITEM_ROW_SIZE;
                 cellTables[i] = itemRows.get(address + Escrow.CELL_TABLE);
                 prefetchSink += itemRows.get(address) + itemRows.get(address + Item.ITEM_ROW_SIZE - 1);
-            } else if (indexes[i] != ABSENT) {
+            } else if (indexes[i] != BalanceIndex.ABSENT) {
                 int address = indexes[i] * Escrow.ROW_SIZE;
                 prefetchSink += balanceRows.get(address) + balanceRows.get(address + Escrow.ROW_SIZE - 1);
             }
@@ -125,7 +128,7 @@ public final class EscrowTable {
     }
 
     public int getBalanceIndex(long key) {
-        return balanceIndexByKey.get(key);
+        return balanceIndex.find(key);
     }
 
     /** Returns a number that is unique across shards, and says nothing about {@code key}. */
@@ -135,7 +138,7 @@ public final class EscrowTable {
 
     public Escrow addBalance(long key) {
         int index = balanceRows.append(Escrow.ROW_SIZE) / Escrow.ROW_SIZE;
-        balanceIndexByKey.put(key, index);
+        balanceIndex.add(key, index);
         Escrow escrow = getBalance(index);
         escrow.set(Escrow.KEY, key);
         return escrow;
@@ -171,29 +174,33 @@ public final class EscrowTable {
         for (PagedLongs memory : getMemories()) {
             memory.readFrom(input);
         }
-        indexBalances();
-    }
-
-    /** Fills this table from a snapshot of version 1, which has shorter item rows, and all cells in one memory. */
-    public void readVersion1From(DataInput input) throws IOException {
-        PagedLongs oldItemRows = new PagedLongs();
-        oldItemRows.readFrom(input);
-        balanceRows.readFrom(input);
-        balanceCellMemory.readFrom(input);
-        for (int address = 0; address < oldItemRows.getSize(); address += Item.V1_ROW_SIZE) {
-            Item item = addItem();
-            for (int field = 0; field < Item.V1_ROW_SIZE; field++) {
-                item.set(field, oldItemRows.get(address + field));
-            }
-            item.set(Escrow.CELL_TABLE, itemCells.moveTable(balanceCells, item.get(Escrow.CELL_TABLE)));
-        }
-        indexBalances();
-    }
-
-    private void indexBalances() {
-        balanceIndexByKey.ensureCapacity(getBalanceCount());
         for (int index = 0; index < getBalanceCount(); index++) {
-            balanceIndexByKey.put(getBalance(index).getKey(), index);
+            balanceIndex.add(getBalance(index).getKey(), index);
+        }
+    }
+
+    /** Fills this table from a snapshot of version 1, which has shorter rows and cells, and all cells in one memory. */
+    public void readVersion1From(DataInput input) throws IOException {
+        List<PagedLongs> old = List.of(new PagedLongs(), new PagedLongs(), new PagedLongs());
+        for (PagedLongs memory : old) {
+            memory.readFrom(input);
+        }
+        Cells oldCells = new Cells(old.get(2), Cells.V1_CELL_SIZE);
+        migrateRows(old.get(0), Item.TOTAL_STOCK - Escrow.ROW_SIZE, oldCells, _ -> addItem());
+        migrateRows(old.get(1), 0, oldCells, this::addBalance);
+    }
+
+    private static void migrateRows(
+            PagedLongs oldRows, int itemFieldCount, Cells oldCells, LongFunction<Escrow> addRow) {
+        for (int address = 0; address < oldRows.getSize(); address += Escrow.V1_ROW_SIZE + itemFieldCount) {
+            Escrow row = addRow.apply(oldRows.get(address + Escrow.KEY));
+            for (int field = 0; field < Escrow.V1_ROW_SIZE; field++) {
+                row.set(field, oldRows.get(address + field));
+            }
+            for (int field = 0; field < itemFieldCount; field++) {
+                row.set(Escrow.ROW_SIZE + field, oldRows.get(address + Escrow.V1_ROW_SIZE + field));
+            }
+            row.set(Escrow.CELL_TABLE, row.cells.moveTable(oldCells, row.get(Escrow.CELL_TABLE)));
         }
     }
 

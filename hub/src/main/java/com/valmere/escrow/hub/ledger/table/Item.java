@@ -11,23 +11,21 @@ import com.valmere.escrow.replication.PagedLongs;
 public final class Item extends Escrow {
     public static final long DEFAULT_OVERSELL_LIMIT = -1;
 
-    private static final int INITIAL_SHARE = 8;
-    private static final int SOLD = 9;
-    private static final int ADJUSTED = 10;
-    private static final int COMPENSATED = 11;
-    private static final int OVERSELL_LIMIT = 12;
-    private static final int TRIM_BALANCE = 13;
-    static final int FIRST_DEMAND_FIELD = 14;
-    /** A row of snapshot version 1 ends here. */
-    static final int V1_ROW_SIZE = FIRST_DEMAND_FIELD + Demand.FIELD_COUNT;
+    private static final int INITIAL_SHARE = ROW_SIZE;
+    private static final int SOLD = ROW_SIZE + 1;
+    private static final int ADJUSTED = ROW_SIZE + 2;
+    private static final int COMPENSATED = ROW_SIZE + 3;
+    private static final int OVERSELL_LIMIT = ROW_SIZE + 4;
+    private static final int TRIM_BALANCE = ROW_SIZE + 5;
+    static final int FIRST_DEMAND_FIELD = ROW_SIZE + 6;
+    /** A row of snapshot version 1 lacks the fields from this one on. */
+    static final int TOTAL_STOCK = FIRST_DEMAND_FIELD + Demand.FIELD_COUNT;
 
-    private static final int TOTAL_STANDBY = V1_ROW_SIZE;
-    private static final int TOTAL_STOCK = V1_ROW_SIZE + 1;
-    private static final int LOCATED = V1_ROW_SIZE + 2;
+    private static final int LOCATED = TOTAL_STOCK + 1;
     /** The first and the last store whose initial share has an extra unit, in the high and the low half. */
-    private static final int EXTRA_UNIT_STORES = V1_ROW_SIZE + 3;
+    private static final int EXTRA_UNIT_STORES = TOTAL_STOCK + 2;
 
-    static final int ITEM_ROW_SIZE = V1_ROW_SIZE + 4;
+    static final int ITEM_ROW_SIZE = TOTAL_STOCK + 3;
 
     /** One of the three regions can be cut off and strand nothing. */
     private static final int OVERSELL_DIVISOR = 3;
@@ -99,30 +97,6 @@ public final class Item extends Escrow {
         return holder.getSharedItems().get(index) ? getInitialShare(holder) : 0;
     }
 
-    @Override
-    public long getTotalStandby() {
-        return get(TOTAL_STANDBY);
-    }
-
-    @Override
-    public long getExclusive(Holder holder) {
-        int cell = findCell(holder);
-        return cell == Cells.ABSENT
-                ? getImplicitHeld(holder)
-                : cells.get(cell, Cells.HELD) - cells.get(cell, Cells.STANDBY);
-    }
-
-    @Override
-    public long getStandby(Holder holder) {
-        return getCellField(holder, Cells.STANDBY);
-    }
-
-    public void setStandby(Holder holder, long standby) {
-        int cell = getOrAddCell(holder);
-        add(TOTAL_STANDBY, standby - cells.get(cell, Cells.STANDBY));
-        cells.set(cell, Cells.STANDBY, standby);
-    }
-
     /** Returns whether the store has counted, received or sold the item. */
     public boolean isCarriedBy(Holder holder) {
         return hasCellFlag(holder, Cells.CARRIED_FLAG);
@@ -158,7 +132,7 @@ public final class Item extends Escrow {
         return get(LOCATED);
     }
 
-    /** Returns false if every slice is wholly exclusive, and no store has goods of its own. */
+    @Override
     public boolean mayHaveStandby() {
         return getLocated() > 0 || getTotalStandby() != 0;
     }
@@ -231,11 +205,6 @@ public final class Item extends Escrow {
 
     public void setTrimBalance(long balance) {
         set(TRIM_BALANCE, balance);
-    }
-
-    private long getCellField(Holder holder, int field) {
-        int cell = findCell(holder);
-        return cell == Cells.ABSENT ? 0 : cells.get(cell, field);
     }
 
     private boolean hasCellFlag(Holder holder, long flag) {
