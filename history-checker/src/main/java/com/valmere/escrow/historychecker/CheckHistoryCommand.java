@@ -67,11 +67,20 @@ public final class CheckHistoryCommand {
                             description = "Starts with a cut in which one store accepts this many sales.")
                     int backlogSaleCount,
             @Option(
+                            names = "--disasters",
+                            description =
+                                    "Injects restores, rollbacks and losses of disks, and follows their runbooks.")
+                    boolean hasDisasters,
+            @Option(
                             names = "--escrow",
                             defaultValue = "${sys:escrow.launcher:-escrow}",
                             description = "The product's launcher.")
                     Path launcher)
             throws IOException, GeneralSecurityException {
+        if (hasDisasters && (storeCount < 2 || backlogSaleCount > 0)) {
+            System.err.println("--disasters requires --stores of at least 2, and no --backlog-sales");
+            return CommandLine.ExitCode.USAGE;
+        }
         var run = new LocalRun(
                 launcher,
                 storeCount,
@@ -83,7 +92,7 @@ public final class CheckHistoryCommand {
                 backlogSaleCount);
         var total = new Report();
         for (long seed = load.seed; seed < load.seed + runCount; seed++) {
-            Report report = run.recordAndCheck(seed, load.outputDirectory.resolve("seed-" + seed));
+            Report report = run.recordAndCheck(seed, load.outputDirectory.resolve("seed-" + seed), hasDisasters);
             System.out.println("seed " + seed + ": " + report.formatVerdict());
             total.addReport("seed " + seed, report);
         }
@@ -126,7 +135,7 @@ public final class CheckHistoryCommand {
                 var supplier =
                         new SupplierServer(new InetSocketAddress(supplierHost, supplierPort), history, load.seed);
                 var client = new RecordingClient(history, sslContext)) {
-            var recorder = new Recorder(deployment, client, load.seed);
+            var recorder = new Recorder(deployment, client, load.seed, false);
             recorder.recordSetup();
             System.out.printf(
                     "The load runs for %d s, and the supplier listens on port %d. End every fault before the load ends.%n",

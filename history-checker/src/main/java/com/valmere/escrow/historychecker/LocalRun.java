@@ -4,7 +4,7 @@ import com.valmere.escrow.historychecker.checker.Checker;
 import com.valmere.escrow.historychecker.checker.Report;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.HistoryFile;
-import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.nemesis.DisasterNemesis;
 import com.valmere.escrow.historychecker.nemesis.LocalChain;
 import com.valmere.escrow.historychecker.nemesis.Nemesis;
 import com.valmere.escrow.historychecker.recorder.Deployment;
@@ -34,6 +34,11 @@ public record LocalRun(
 
     /** Keeps the history in the output directory, and the chain's data and logs too if the run fails. */
     public Report recordAndCheck(long seed, Path outputDirectory) throws IOException, GeneralSecurityException {
+        return recordAndCheck(seed, outputDirectory, false);
+    }
+
+    Report recordAndCheck(long seed, Path outputDirectory, boolean hasDisasters)
+            throws IOException, GeneralSecurityException {
         Files.createDirectories(outputDirectory);
         Path historyPath = outputDirectory.resolve("history.jsonl");
         var chain = new LocalChain(launcher, outputDirectory.toAbsolutePath().resolve("chain"));
@@ -45,25 +50,19 @@ public record LocalRun(
                 var client = new RecordingClient(history, SSLContext.getDefault());
                 chain) {
             Deployment deployment = chain.startChain(storeCount, shardCount, basePort + 1, supplier.getPort());
-            var recorder = new Recorder(deployment, client, seed);
+            var recorder = new Recorder(deployment, client, seed, hasDisasters);
             var nemesis = new Nemesis(chain, deployment, client, seed);
             recorder.recordSetup();
             recorder.recordLoad(tillsPerStore, pauseMs, () -> {
-                if (backlogSaleCount == 0
+                if (hasDisasters) {
+                    new DisasterNemesis(chain, deployment, client, recorder, seed).injectDisasters(duration);
+                } else if (backlogSaleCount == 0
                         || nemesis.injectBacklog(backlogSaleCount, recorder::recordBacklog, recorder::waitForMerge)) {
                     nemesis.injectFaults(duration, recorder::waitForMerge);
                 }
             });
             recorder.recordFinalState();
-            long auditStartUs = history.getTimeUs();
-            LocalChain.CommandResult audit = chain.runAudit();
-            history.appendInterval(
-                    Kind.AUDIT,
-                    auditStartUs,
-                    0,
-                    "",
-                    audit.exitCode() == 0 ? 200 : 0,
-                    Json.createObject().put("output", audit.output()));
+            chain.runAudit().appendTo(history, Kind.AUDIT, "audit");
             recorder.recordDrain();
         } catch (IllegalStateException | CompletionException e) {
             // What was recorded may explain the failure, and an incomplete history never passes.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** P1: each hub holds exactly the accepted operations, once each, with their fields and in position order. */
@@ -43,15 +44,16 @@ record ArchiveChecks(History history, Report report) {
             Long previousPosition = lastPositions.put(identity.store(), position);
             report.checkFact(
                     Rule.LEDGER_HAS_ONLY_ACCEPTED_OPERATIONS,
-                    history.findOperation(identity)
-                                    .filter(Operation::isAccepted)
-                                    .isPresent()
+                    (history.findOperation(identity)
+                                            .filter(Operation::isAccepted)
+                                            .isPresent()
+                                    || identity.till().equals(Identity.PENDING_DELIVERY_TILL))
                             && (previousPosition == null || previousPosition < position),
                     () -> state.subject() + " has an unaccepted or misordered row " + row);
         }
     }
 
-    /** No run rebuilds a store or restores all three of its disks, so a listed gap is a loss or a false report. */
+    /** Without a disaster, a listed gap is a loss or a false report. */
     private void checkHistoryGaps(Event state) {
         List<JsonNode> gaps = Json.getList(state.response(), "discrepancies").stream()
                 .filter(discrepancy -> GAP_KINDS.contains(Json.getText(discrepancy, "kind")))
@@ -76,10 +78,15 @@ record ArchiveChecks(History history, Report report) {
                 && containsFields(row, operation.outcome().response());
     }
 
-    /** A gift-card code must be masked, and every other field equal. */
-    private static boolean containsFields(JsonNode actual, JsonNode expected) {
+    /** A gift-card code must be masked, a pending line moved to {@code pending_lines}, and every other field equal. */
+    static boolean containsFields(JsonNode actual, JsonNode expected) {
         return expected.properties().stream().allMatch(field -> switch (field.getKey()) {
             case "code" -> Json.getText(actual, "code").startsWith("*");
+            case "lines" ->
+                Stream.of("lines", "pending_lines")
+                        .flatMap(name -> Json.getList(actual, name).stream())
+                        .toList()
+                        .equals(Json.getList(expected, "lines"));
             case "gift_card" -> containsFields(actual.path("gift_card"), field.getValue());
             default -> field.getValue().equals(actual.get(field.getKey()));
         });

@@ -103,7 +103,9 @@ record BalanceChecks(History history, Ledger ledger, Report report) {
                                         && overrunCount == compensations.size())),
                 () -> "%s has %s with %s, for balance %d".formatted(hub, entry, compensations, ledger.getBalance(key)));
         long atRisk = -ledger.sumDeltas(key, EffectType.EXPOSED_SPEND, EffectType.UNBOUNDED_DEBIT);
-        long lowestBalance = ledger.sumDeltas(key, EffectType.IMPORT, EffectType.CONNECTED_SPEND) - atRisk;
+        long lowestBalance =
+                ledger.sumDeltas(key, EffectType.IMPORT, EffectType.CONNECTED_SPEND, EffectType.CANCELLED_FIND)
+                        - atRisk;
         report.checkFact(
                 Rule.COMPENSATION_HAS_CAUSE,
                 total <= Math.min(atRisk, Math.max(0, -lowestBalance)),

@@ -14,9 +14,20 @@ public final class Checker {
 
     public static Report checkHistory(List<Event> events) {
         var history = new History(events);
-        var ledger = new Ledger(history);
+
         var report = new Report();
         checkRun(history, report);
+        if (Json.getText(history.getSetup(), "has_disasters").equals("true")) {
+            new DisasterChecks(history, new MergedHistory(history), report).checkAll();
+        } else {
+            checkPromises(history, report);
+        }
+        countOccurrences(history, report);
+        return report;
+    }
+
+    private static void checkPromises(History history, Report report) {
+        var ledger = new Ledger(history);
         new OutcomeChecks(history, report).checkAll();
         new ReversalChecks(history, report).checkAll();
         new ArchiveChecks(history, report).checkAll();
@@ -28,8 +39,10 @@ public final class Checker {
         new SliceChecks(history, ledger, report).checkAll();
         new FeedChecks(history, report).checkAll();
         new ItemEditChecks(history, report).checkAll();
-        countOccurrences(history, report);
-        return report;
+        if (history.hasStockRecords()) {
+            new StockChecks(history, ledger, report).checkAll();
+            new ShortageChecks(history, ledger, report).checkAll();
+        }
     }
 
     private static void checkRun(History history, Report report) {

@@ -68,11 +68,22 @@ record FeedChecks(History history, Report report) {
                     lastPagesByStore.computeIfAbsent(store, this::indexLastPages),
                     history.getMergedUs(store, operation.getPosition()));
         }
+        for (JsonNode row : history.listFinalEntries("operations")) {
+            if (Identity.parse(row).till().equals(Identity.PENDING_DELIVERY_TILL)) {
+                List<Delivery> found = remaining.remove(Identity.parse(row));
+                report.checkFact(
+                        Rule.FEED_HAS_ENTRY_ONCE,
+                        found != null && found.size() == 1,
+                        () -> "the feed has " + found + " for " + row);
+            }
+        }
         report.checkFact(Rule.FEED_HAS_ENTRY_ONCE, remaining.isEmpty(), () -> "never accepted: " + remaining);
     }
 
     private void checkAdjustments() {
-        List<Delivery> deliveries = listDeliveries("adjustment");
+        List<Delivery> deliveries = listDeliveries("adjustment").stream()
+                .filter(delivery -> !delivery.getData().hasNonNull("store"))
+                .toList();
         Map<String, List<Delivery>> remaining = groupDeliveries(deliveries, data -> Json.getText(data, "reason"));
         NavigableMap<Long, Event> lastPages = indexLastPages(0);
         Map<String, List<Event>> attemptsByReason = new HashMap<>();

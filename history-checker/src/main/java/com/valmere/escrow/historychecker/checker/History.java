@@ -62,6 +62,19 @@ final class History {
         return listEvents(Kind.SETUP).getFirst().response();
     }
 
+    /** A history of version 1 has no stock records, standby parts or shortage causes. */
+    boolean hasStockRecords() {
+        return Json.getLong(getSetup(), "version") >= 2;
+    }
+
+    /** Returns a list of the last hub's final state, which is empty if the run did not finish. */
+    List<JsonNode> listFinalEntries(String field) {
+        return listEvents(Kind.FINAL_HUB_STATE).reversed().stream()
+                .limit(1)
+                .flatMap(state -> Json.getList(state.response(), field).stream())
+                .toList();
+    }
+
     /** Returns the events in the order of their ends. */
     List<Event> listEvents(Kind kind) {
         return eventsByKind.getOrDefault(kind, List.of());

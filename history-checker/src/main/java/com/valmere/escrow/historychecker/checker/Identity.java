@@ -5,6 +5,12 @@ import tools.jackson.databind.JsonNode;
 
 /** What identifies an operation in the chain. */
 record Identity(int store, String till, long sequence) {
+    /** The till of the deliveries that a store records when it learns the item of a pending line. */
+    static final String PENDING_DELIVERY_TILL = "escrow:pending-delivery";
+
+    /** The till of the voids that a salvage records. */
+    static final String SALVAGE_TILL = "escrow:salvage";
+
     static Identity parse(JsonNode object) {
         return parse((int) Json.getLong(object, "store"), object);
     }

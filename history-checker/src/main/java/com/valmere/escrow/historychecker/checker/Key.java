@@ -1,6 +1,7 @@
 package com.valmere.escrow.historychecker.checker;
 
 import com.valmere.escrow.historychecker.history.Json;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** An item's stock, an account's points or a gift card's balance. */
@@ -9,6 +10,14 @@ record Key(Type type, String name) {
         ITEM,
         ACCOUNT,
         GIFT_CARD
+    }
+
+    /** Sums the {@code quantity} of the entries that name this key. */
+    long sumQuantities(List<JsonNode> entries) {
+        return entries.stream()
+                .filter(entry -> parse(entry).equals(this))
+                .mapToLong(entry -> Json.getLong(entry, "quantity"))
+                .sum();
     }
 
     /** Returns the item of a path that starts with {@code /v1/items/SKU}. */

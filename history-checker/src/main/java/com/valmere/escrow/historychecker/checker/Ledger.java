@@ -1,12 +1,15 @@
 package com.valmere.escrow.historychecker.checker;
 
 import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** The reference model: the change that each accepted operation makes to each key. Immutable. */
@@ -20,7 +23,9 @@ final class Ledger {
      */
     record Effect(EffectType type, int store, long delta, long soldDelta, long sentUs, long answeredUs, long mergedUs) {
         boolean isSpend() {
-            return type == EffectType.CONNECTED_SPEND || type == EffectType.EXPOSED_SPEND;
+            return type == EffectType.CONNECTED_SPEND
+                    || type == EffectType.EXPOSED_SPEND
+                    || type == EffectType.CANCELLED_FIND;
         }
     }
 
@@ -33,7 +38,9 @@ final class Ledger {
         EXPOSED_SPEND,
         /** The void of an exposed spend. */
         EXPOSED_REFUND,
-        /** A debit that needs no slice: reversed points, or a negative adjustment. */
+        /** Found units that a shard removed again. It must have been able to grant them. */
+        CANCELLED_FIND,
+        /** A debit that needs no slice: reversed points, a negative adjustment, or a count's decrease. */
         UNBOUNDED_DEBIT
     }
 
@@ -41,14 +48,17 @@ final class Ledger {
     private static final long RECLAIM_DELAY_US = 10_000_000;
 
     private final History history;
+    private final Map<Integer, List<JsonNode>> cancellationsByStore = new HashMap<>();
     private final Map<Key, List<Effect>> effectsByKey = new LinkedHashMap<>();
 
     Ledger(History history) {
         this.history = history;
-        Json.getList(history.getSetup(), "items").forEach(item -> addImport(item, "stock"));
-        Json.getList(history.getSetup(), "accounts").forEach(account -> addImport(account, "points"));
+        Json.getList(history.getSetup(), "items").forEach(item -> addImport(item, getImportedStock(item)));
+        Json.getList(history.getSetup(), "accounts")
+                .forEach(account -> addImport(account, Json.getLong(account, "points")));
         history.listAdjustments().forEach(this::addAdjustment);
         history.listAccepted().forEach(this::addOperation);
+        addStoreAdjustments();
     }
 
     Set<Key> listKeys() {
@@ -63,21 +73,82 @@ final class Ledger {
         return listEffects(key).stream().mapToLong(Effect::delta).sum();
     }
 
+    /** Returns a lower bound of the key's balance at the hubs between the two instants. */
+    long getMinimumBalance(Key key, long startUs, long endUs) {
+        return sumDeltas(key, effect -> effect.delta() > 0 ? effect.mergedUs() <= startUs : effect.sentUs() < endUs);
+    }
+
+    long sumCancelledFinds(int store, Key key) {
+        return -key.sumQuantities(cancellationsByStore.getOrDefault(store, List.of()));
+    }
+
     long sumDeltas(Key key, EffectType... types) {
+        return sumDeltas(key, effect -> List.of(types).contains(effect.type()));
+    }
+
+    long sumDeltas(Key key, Predicate<Effect> isCounted) {
         return listEffects(key).stream()
-                .filter(effect -> List.of(types).contains(effect.type()))
+                .filter(isCounted)
                 .mapToLong(Effect::delta)
                 .sum();
     }
 
-    private void addImport(JsonNode row, String field) {
-        addEffect(Key.parse(row), new Effect(EffectType.IMPORT, 0, Json.getLong(row, field), 0, 0, 0, 0));
+    /** The stock import takes unlocated units first. */
+    private long getImportedStock(JsonNode item) {
+        return Math.max(
+                Json.getLong(item, "stock"),
+                Json.getLong(item, "stock_per_store")
+                        * history.getSetup().path("stores").size());
+    }
+
+    private void addImport(JsonNode row, long quantity) {
+        addEffect(Key.parse(row), new Effect(EffectType.IMPORT, 0, quantity, 0, 0, 0, 0));
+    }
+
+    /**
+     * The effect of a count or a cancelled find depends on the order at the hub, so it comes from the feed, and {@link StockChecks} bounds it. It was committed after the start of the preceding last page.
+     */
+    private void addStoreAdjustments() {
+        long earliestUs = 0;
+        for (Event page : history.listSuccesses(Kind.FEED_READ)) {
+            for (JsonNode entry : Json.getList(page.response(), "entries")) {
+                JsonNode data = entry.path("data");
+                if (Json.getText(entry, "type").equals("adjustment")
+                        && data.hasNonNull("store")
+                        && Json.getText(data, "sku").startsWith(Json.getText(history.getSetup(), "run_id"))) {
+                    long quantity = Json.getLong(data, "quantity");
+                    boolean isCancellation = Json.getText(data, "reason").equals("found_cancelled");
+                    addEffect(
+                            Key.parse(data),
+                            new Effect(
+                                    isCancellation ? EffectType.CANCELLED_FIND : classifyAdjustment(quantity),
+                                    0,
+                                    quantity,
+                                    0,
+                                    earliestUs,
+                                    page.endUs(),
+                                    page.endUs()));
+                    if (isCancellation) {
+                        cancellationsByStore
+                                .computeIfAbsent((int) Json.getLong(data, "store"), _ -> new ArrayList<>())
+                                .add(data);
+                    }
+                }
+            }
+            if (!page.response().hasNonNull("next")) {
+                earliestUs = page.startUs();
+            }
+        }
+    }
+
+    private static EffectType classifyAdjustment(long quantity) {
+        return quantity > 0 ? EffectType.CREDIT : EffectType.UNBOUNDED_DEBIT;
     }
 
     private void addAdjustment(List<Event> attempts) {
         attempts.stream().filter(Event::isSuccess).findFirst().ifPresent(outcome -> {
             long quantity = Json.getLong(outcome.request(), "quantity");
-            EffectType type = quantity > 0 ? EffectType.CREDIT : EffectType.UNBOUNDED_DEBIT;
+            EffectType type = classifyAdjustment(quantity);
             addEffect(
                     Key.parseItemPath(outcome.subject()),
                     new Effect(
@@ -95,26 +166,38 @@ final class Ledger {
         JsonNode body = operation.getBody();
         EffectType spendType = isConnected(operation) ? EffectType.CONNECTED_SPEND : EffectType.EXPOSED_SPEND;
         switch (operation.outcome().subject()) {
-            case "/v1/sales" -> addSale(operation, body, -1, spendType, EffectType.CREDIT);
+            case "/v1/sales" -> addSale(operation, operation, -1, spendType, EffectType.CREDIT);
             case "/v1/voids" ->
                 history.findAcceptedSale(operation.getOriginal())
                         .ifPresent(sale -> addSale(
                                 operation,
-                                sale.getBody(),
+                                sale,
                                 1,
                                 isConnected(sale) ? EffectType.CREDIT : EffectType.EXPOSED_REFUND,
                                 EffectType.UNBOUNDED_DEBIT));
             case "/v1/returns" -> {
                 if (!Json.getText(body, "restock").equals("false")) {
-                    addLines(operation, body, EffectType.CREDIT, 1, 0);
+                    addLines(operation, EffectType.CREDIT, 1);
                 }
-                addChange(operation, body, EffectType.UNBOUNDED_DEBIT, -Json.getLong(body, "reverse_points"), 0);
+                addChange(
+                        operation,
+                        Key.parse(body),
+                        EffectType.UNBOUNDED_DEBIT,
+                        -Json.getLong(body, "reverse_points"),
+                        0);
+                addChange(operation, Key.parse(body), EffectType.CREDIT, Json.getLong(body, "restore_points"), 0);
+                JsonNode giftCard = body.path("gift_card");
+                addChange(operation, Key.parse(giftCard), EffectType.CREDIT, Json.getLong(giftCard, "amount"), 0);
             }
-            case "/v1/deliveries" -> addLines(operation, body, EffectType.CREDIT, 1, 0);
-            case "/v1/write-offs" -> addLines(operation, body, spendType, -1, 0);
+            case "/v1/deliveries" -> addLines(operation, EffectType.CREDIT, 1);
+            case "/v1/write-offs" -> addLines(operation, spendType, -1);
             case "/v1/gift-cards" ->
                 addChange(
-                        operation, operation.outcome().response(), EffectType.CREDIT, Json.getLong(body, "amount"), 0);
+                        operation,
+                        Key.parse(operation.outcome().response()),
+                        EffectType.CREDIT,
+                        Json.getLong(body, "amount"),
+                        0);
             default -> {}
         }
     }
@@ -128,27 +211,30 @@ final class Ledger {
         return history.getMergedUs(operation.identity().store(), operation.getPosition());
     }
 
-    /** The sign is -1 for the sale, and 1 for its void. */
-    private void addSale(Operation operation, JsonNode sale, int sign, EffectType spendType, EffectType earnType) {
-        addLines(operation, sale, spendType, sign, -sign);
-        addChange(operation, sale, spendType, sign * Json.getLong(sale, "redeem_points"), 0);
-        addChange(operation, sale, earnType, -sign * Json.getLong(sale, "earn_points"), 0);
-        JsonNode giftCard = sale.path("gift_card");
-        addChange(operation, giftCard, spendType, sign * Json.getLong(giftCard, "amount"), 0);
-    }
-
-    private void addLines(Operation operation, JsonNode body, EffectType type, int sign, int soldSign) {
-        for (JsonNode line : Json.getList(body, "lines")) {
-            long quantity = Json.getLong(line, "quantity");
-            addChange(operation, line, type, sign * quantity, soldSign * quantity);
+    /** The sign is -1 for the sale, and 1 for its void. A sale spends no found unit, and its void adds them to the stock. */
+    private void addSale(Operation operation, Operation original, int sign, EffectType spendType, EffectType earnType) {
+        for (Key key : original.listItems()) {
+            long quantity = original.sumLines(key);
+            long found = original.sumFoundLines(key);
+            addChange(operation, key, spendType, sign * (quantity - found), -sign * quantity);
+            addChange(operation, key, EffectType.CREDIT, sign > 0 ? found : 0, 0);
         }
+        JsonNode sale = original.getBody();
+        addChange(operation, Key.parse(sale), spendType, sign * Json.getLong(sale, "redeem_points"), 0);
+        addChange(operation, Key.parse(sale), earnType, -sign * Json.getLong(sale, "earn_points"), 0);
+        JsonNode giftCard = sale.path("gift_card");
+        addChange(operation, Key.parse(giftCard), spendType, sign * Json.getLong(giftCard, "amount"), 0);
     }
 
-    private void addChange(Operation operation, JsonNode keyHolder, EffectType type, long delta, long soldDelta) {
-        if (delta != 0) {
+    private void addLines(Operation operation, EffectType type, int sign) {
+        operation.listItems().forEach(key -> addChange(operation, key, type, sign * operation.sumLines(key), 0));
+    }
+
+    private void addChange(Operation operation, Key key, EffectType type, long delta, long soldDelta) {
+        if (delta != 0 || soldDelta != 0) {
             int store = operation.identity().store();
             addEffect(
-                    Key.parse(keyHolder),
+                    key,
                     new Effect(
                             type,
                             store,

@@ -30,6 +30,22 @@ record Operation(Identity identity, List<Event> attempts, Event outcome, long se
         return Json.getLong(outcome.response(), "position");
     }
 
+    /** Returns the quantity of the item in the request's lines. */
+    long sumLines(Key key) {
+        return key.sumQuantities(Json.getList(getBody(), "lines"));
+    }
+
+    long sumFoundLines(Key key) {
+        return key.sumQuantities(Json.getList(outcome.response(), "found_lines"));
+    }
+
+    List<Key> listItems() {
+        return Json.getList(getBody(), "lines").stream()
+                .map(Key::parse)
+                .distinct()
+                .toList();
+    }
+
     String getMode() {
         return Json.getText(outcome.response(), "mode");
     }

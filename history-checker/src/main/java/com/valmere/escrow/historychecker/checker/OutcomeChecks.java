@@ -90,6 +90,10 @@ record OutcomeChecks(History history, Report report) {
             case "insufficient_points" -> refusal.getBody().has("redeem_points");
             case "insufficient_funds" -> refusal.getBody().has("gift_card");
             case "blocked_while_partitioned" -> UniquenessChecks.isBlockedWhileCutOff(refusal);
+            case "unknown_item" ->
+                refusal.getMode().equals("connected")
+                        && refusal.listItems().stream()
+                                .anyMatch(key -> key.name().contains("-NEW-"));
             case "already_exists" -> refusal.isIn("accounts");
             case "voided", "item_blocked" -> refusal.isIn("sales");
             case "already_voided", "exceeds_original" -> refusal.getBody().has("original");

@@ -10,6 +10,9 @@ import com.valmere.escrow.historychecker.history.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** A store undoes a sale at most once, and the hubs list the excess that several stores accept. */
 record ReversalChecks(History history, Report report) {
@@ -60,17 +63,21 @@ record ReversalChecks(History history, Report report) {
                                 .formatted(state.subject(), listed.contains(original), sale, reversals))));
     }
 
-    /** Whether the reversals exceed a line of the sale, or its earned points. */
+    /** Whether the reversals exceed a line of the sale, its earned or redeemed points, or its gift-card payment. */
     private static boolean exceedsSale(Operation sale, List<Operation> reversals) {
         List<Operation> reversed = reversals.stream()
                 .map(reversal -> reversal.isIn("voids") ? sale : reversal)
                 .toList();
         Map<Key, Long> sold = sumLines(List.of(sale));
-        long reversedPoints = reversed.stream()
-                .mapToLong(operation ->
-                        Json.getLong(operation.getBody(), operation.isIn("sales") ? "earn_points" : "reverse_points"))
-                .sum();
-        return reversedPoints > Json.getLong(sale.getBody(), "earn_points")
+        return Stream.<ToLongFunction<JsonNode>>of(
+                                body -> Json.getLong(body, "earn_points") + Json.getLong(body, "reverse_points"),
+                                body -> Json.getLong(body, "redeem_points") + Json.getLong(body, "restore_points"),
+                                body -> Json.getLong(body.path("gift_card"), "amount"))
+                        .anyMatch(amount -> reversed.stream()
+                                        .map(Operation::getBody)
+                                        .mapToLong(amount)
+                                        .sum()
+                                > amount.applyAsLong(sale.getBody()))
                 || sumLines(reversed).entrySet().stream()
                         .anyMatch(entry -> entry.getValue() > sold.getOrDefault(entry.getKey(), 0L));
     }

@@ -8,15 +8,16 @@ import com.valmere.escrow.historychecker.history.Json;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** S3: after the faults, no unit is in two slices, and none is stranded in a slice. */
+/** S3: after the faults, no unit is in two exclusive parts, and none is stranded in a slice. */
 record SliceChecks(History history, Ledger ledger, Report report) {
     void checkAll() {
         List<Event> states = history.listEvents(Kind.FINAL_STORE_STATE);
         states.forEach(this::checkStore);
+        String exclusiveField = history.hasStockRecords() ? "exclusive" : "slices";
         for (JsonNode item : Json.getList(history.getSetup(), "items")) {
             Key key = Key.parse(item);
             long total = states.stream()
-                    .mapToLong(state -> Json.getLong(state.response().path("slices"), key.name()))
+                    .mapToLong(state -> Json.getLong(state.response().path(exclusiveField), key.name()))
                     .sum();
             report.checkFact(
                     Rule.SLICES_MATCH_HUB,
@@ -36,7 +37,7 @@ record SliceChecks(History history, Ledger ledger, Report report) {
                 slices.equals(held),
                 () -> "store %d has %s, and the hubs record %s".formatted(state.store(), slices, held));
         state.response().path("gift_cards").forEachEntry((code, card) -> {
-            long expected = ledger.getBalance(new Key(Key.Type.GIFT_CARD, code));
+            long expected = getStock(new Key(Key.Type.GIFT_CARD, code));
             report.checkFact(
                     Rule.GIFT_CARD_BALANCE_MATCHES_HISTORY,
                     Json.getLong(card, "balance") == expected && Json.getLong(card, "slice") <= expected,

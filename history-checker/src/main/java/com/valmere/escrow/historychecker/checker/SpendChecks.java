@@ -7,6 +7,7 @@ import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -14,6 +15,9 @@ import tools.jackson.databind.JsonNode;
  * acknowledged, so no order of concurrent requests can explain a violation.
  */
 record SpendChecks(History history, Ledger ledger, Report report) {
+    /** The time that a store has to commit a grant that arrived just before a cut. */
+    private static final long GRANT_DELAY_US = 500_000;
+
     void checkAll() {
         for (Key key : ledger.listKeys()) {
             if (key.type() == Key.Type.GIFT_CARD) {
@@ -28,20 +32,59 @@ record SpendChecks(History history, Ledger ledger, Report report) {
             }
         }
         for (JsonNode item : Json.getList(history.getSetup(), "items")) {
-            if (item.has("oversell_limit")) {
-                checkBound(
-                        Rule.OVERSELL_IS_WITHIN_LIMIT,
-                        Key.parse(item),
-                        Json.getLong(item, "oversell_limit"),
-                        _ -> true);
-            }
+            checkOversell(item);
         }
         for (Event cut : history.listEvents(Kind.CUT)) {
             history.listSuccesses(Kind.SLICE_READ).stream()
                     .filter(read -> read.store() == cut.store() && cut.contains(read))
-                    .filter(read -> Json.getText(read.response(), "mode").equals("partitioned"))
-                    .forEach(read -> checkSlice(cut, read));
+                    .forEach(read -> {
+                        if (Json.getText(read.response(), "mode").equals("partitioned")) {
+                            checkSlice(cut, read);
+                        } else if (read.response().has("slice_if_cut")
+                                && read.startUs() > cut.startUs() + GRANT_DELAY_US) {
+                            checkExclusivePart(cut, read);
+                        }
+                    });
         }
+    }
+
+    /** The default limit follows the week's peak stock, so its final value is its highest. */
+    private void checkOversell(JsonNode item) {
+        Key key = Key.parse(item);
+        Stream.concat(Stream.of(item), history.listFinalEntries("items").stream())
+                .filter(entry -> Key.parse(entry).equals(key) && entry.has("oversell_limit"))
+                .findFirst()
+                .ifPresent(entry -> checkBound(
+                        Rule.OVERSELL_IS_WITHIN_LIMIT, key, Json.getLong(entry, "oversell_limit"), _ -> true));
+        for (Event read : history.listSuccesses(Kind.HUB_BALANCE_READ)) {
+            JsonNode entry = read.response();
+            if (Key.parse(entry).equals(key)) {
+                long removed = -ledger.sumDeltas(
+                        key, effect -> effect.type() == EffectType.UNBOUNDED_DEBIT && effect.sentUs() < read.endUs());
+                report.checkFact(
+                        Rule.SLICES_ARE_WITHIN_LIMIT,
+                        Json.getLong(entry, "held") - BalanceChecks.getNetBalance(entry)
+                                <= Json.getLong(entry, "oversell_limit") + removed,
+                        () -> "%s, after adjustments and counts removed %d".formatted(read, removed));
+            }
+        }
+    }
+
+    /** Until a cut-off store is partitioned, it gets no grant, and its credits join only the standby part. */
+    private void checkExclusivePart(Event cut, Event read) {
+        Key key = Key.parse(read.request());
+        long spent = history.listOperations().stream()
+                .filter(operation -> operation.sentUs() > read.endUs() && operation.getAnsweredUs() < cut.endUs())
+                .filter(operation -> operation.identity().store() == cut.store()
+                        && operation.isAccepted()
+                        && !operation.getMode().equals("partitioned"))
+                .filter(operation -> operation.isIn("sales") || operation.isIn("write-offs"))
+                .mapToLong(operation -> operation.sumLines(key) - operation.sumFoundLines(key))
+                .sum();
+        report.checkFact(
+                Rule.STANDBY_IS_SPENT_ONLY_IN_CUT,
+                spent <= Json.getLong(read.response(), "slice"),
+                () -> "%d were spent before the store was partitioned, after %s during %s".formatted(spent, read, cut));
     }
 
     private void checkBound(Rule rule, Key key, long limit, Predicate<Effect> isCounted) {
@@ -62,7 +105,7 @@ record SpendChecks(History history, Ledger ledger, Report report) {
     /** For the rest of the cut, the store spends at most the slice that it reported, plus its own credits. */
     private void checkSlice(Event cut, Event read) {
         Key key = Key.parse(read.request());
-        long available = Json.getLong(read.response(), "slice");
+        long available = Json.getLong(read.response(), read.response().has("slice_if_cut") ? "slice_if_cut" : "slice");
         if (key.type() == Key.Type.ACCOUNT) {
             // A new leader can have a newer allowance than the node that answered.
             available = Math.max(available, Json.getLong(history.getSetup().path("settings"), "roaming_allowance_cap"));

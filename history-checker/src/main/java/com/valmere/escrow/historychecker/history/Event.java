@@ -53,6 +53,12 @@ public record Event(
         FINAL_HUB_STATE,
         FINAL_STORE_STATE,
         AUDIT,
+        /** An audit after a disaster that has a documented finding, and before its repair. */
+        AUDIT_BEFORE_REPAIR,
+        /** A failed attempt of a runbook's command, which was then repeated. */
+        REPAIR_ATTEMPT,
+        /** The last attempt of a runbook's command. The status is 200 if it exited with 0. */
+        REPAIR,
         /** After the final state: a sale of an item's whole stock, or of one unit more. */
         DRAIN
     }

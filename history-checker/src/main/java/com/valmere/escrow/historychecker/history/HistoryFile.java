@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A history as JSON lines, and the clock of its events. Thread-safe. */
 public final class HistoryFile implements AutoCloseable {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     private final long originNs = System.nanoTime();
     private final Writer writer;
@@ -33,8 +33,9 @@ public final class HistoryFile implements AutoCloseable {
             List<Event> events = reader.lines()
                     .map(line -> Json.MAPPER.readValue(line, Event.class))
                     .toList();
-            if (events.isEmpty() || Json.getLong(events.getFirst().response(), "version") != VERSION) {
-                throw new IOException(file + " is not a history of version " + VERSION);
+            long version = events.isEmpty() ? 0 : Json.getLong(events.getFirst().response(), "version");
+            if (version < 1 || version > VERSION) {
+                throw new IOException(file + " is not a history of version 1 to " + VERSION);
             }
             return events;
         }

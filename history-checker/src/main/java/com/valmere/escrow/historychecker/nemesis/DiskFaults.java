@@ -41,6 +41,27 @@ final class DiskFaults {
         }
     }
 
+    /** Emulates a rollback below the file system: contents revert, and inodes and {@code raft-marker} stay. */
+    static void revertDirectory(Path snapshot, Path target) {
+        try {
+            for (Path path : listPaths(target).reversed()) {
+                if (!Files.exists(snapshot.resolve(target.relativize(path)))) {
+                    Files.delete(path);
+                }
+            }
+            for (Path path : listPaths(snapshot)) {
+                Path targetPath = target.resolve(snapshot.relativize(path));
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(targetPath);
+                } else if (!path.endsWith("raft-marker")) {
+                    Files.write(targetPath, readFile(path));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Zeroes the last bytes of the Raft log, and returns a description. */
     static String tearLogTail(Path dataDirectory, RandomGenerator random) {
         Path file = listNonzeroFiles(dataDirectory.resolve("raft-log")).getLast();

@@ -1,5 +1,7 @@
 package com.valmere.escrow.historychecker.nemesis;
 
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.HistoryFile;
 import com.valmere.escrow.historychecker.history.Json;
 import com.valmere.escrow.historychecker.recorder.Deployment;
 import com.valmere.escrow.historychecker.recorder.Deployment.Node;
@@ -15,15 +17,27 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 
 /** A chain on loopback that this process creates, and controls through the launcher and signals. Thread-safe. */
 public final class LocalChain implements AutoCloseable {
     /** The exit code and the output of a command. */
-    public record CommandResult(int exitCode, String output) {}
+    public record CommandResult(int exitCode, String output) {
+        public void appendTo(HistoryFile history, Kind kind, String subject) {
+            history.appendInterval(
+                    kind,
+                    history.getTimeUs(),
+                    0,
+                    subject,
+                    exitCode == 0 ? 200 : 0,
+                    Json.createObject().put("output", output));
+        }
+    }
 
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
 
+    private final AtomicInteger copyCount = new AtomicInteger();
     private final Path launcher;
     private final Path directory;
     private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
@@ -50,6 +64,11 @@ public final class LocalChain implements AutoCloseable {
     void startNodes(List<Node> nodes) {
         runClusterCommand(
                 "start " + String.join(" ", nodes.stream().map(Node::id).toList()));
+        trackNodes(nodes);
+    }
+
+    /** Finds the processes of nodes that a command has started. */
+    void trackNodes(List<Node> nodes) {
         trackProcesses(readStatus(), nodes);
     }
 
@@ -75,6 +94,29 @@ public final class LocalChain implements AutoCloseable {
 
     Path getBackupDirectory(Node node) {
         return directory.resolve("backups").resolve(node.id());
+    }
+
+    /** Copies the data directory of a stopped or paused node, and returns the new copy. */
+    Path copyDataDirectory(Node node) {
+        Path copy = directory
+                .resolve("copies")
+                .resolve(Integer.toString(copyCount.incrementAndGet()))
+                .resolve(node.id());
+        DiskFaults.replaceDirectory(getDataDirectory(node), copy);
+        return copy;
+    }
+
+    /** Returns a copy of each node's data directory, taken while all are paused, as by a virtual machine snapshot. */
+    List<Path> takeSnapshots(List<Node> nodes) {
+        nodes.forEach(node -> sendSignal("STOP", node));
+        List<Path> copies = nodes.stream().map(this::copyDataDirectory).toList();
+        nodes.forEach(node -> sendSignal("CONT", node));
+        return copies;
+    }
+
+    void destroyNodes(List<Node> nodes) {
+        killNodes(nodes);
+        nodes.forEach(node -> DiskFaults.deleteDirectory(getDataDirectory(node)));
     }
 
     public CommandResult runAudit() {
@@ -112,10 +154,16 @@ public final class LocalChain implements AutoCloseable {
         }
     }
 
-    private CommandResult runEscrow(String arguments) {
+    CommandResult runEscrow(String arguments) {
+        return runEscrow(arguments, List.of());
+    }
+
+    /** Runs {@code escrow} with the space-separated arguments, and one {@code --from} for each source directory. */
+    CommandResult runEscrow(String arguments, List<Path> sourceDirectories) {
         List<String> command = new ArrayList<>(List.of(launcher.toString()));
         command.addAll(List.of(arguments.split(" ", -1)));
         command.addAll(List.of("--dir", directory.toString()));
+        sourceDirectories.forEach(source -> command.add("--from=" + source));
         return runProcess(command);
     }
 

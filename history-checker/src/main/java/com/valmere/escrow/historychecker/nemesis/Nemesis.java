@@ -106,7 +106,7 @@ public final class Nemesis {
     }
 
     /** Draws without replacement, so that a long run has every kind. */
-    private <T> T drawFault(List<T> remaining, T[] all) {
+    <T> T drawFault(List<T> remaining, T[] all) {
         if (remaining.isEmpty()) {
             remaining.addAll(List.of(all));
         }
@@ -117,7 +117,7 @@ public final class Nemesis {
         return planNodeFault(store, fault, fault.needsHubLinks() ? 1000 : 15_000);
     }
 
-    private Runnable planNodeFault(int store, NodeFaults.Fault fault, int maxDelayMs) {
+    Runnable planNodeFault(int store, NodeFaults.Fault fault, int maxDelayMs) {
         Node member = Tasks.pickElement(random, deployment.listNodes(store));
         var injector = new NodeFaults(chain, deployment, client, member, random.nextLong());
         int delayMs = random.nextInt(maxDelayMs);
@@ -135,15 +135,19 @@ public final class Nemesis {
     }
 
     private boolean waitForNodes() {
-        return deployment.nodes().stream()
+        return waitForNodes(deployment.nodes());
+    }
+
+    boolean waitForNodes(List<Node> nodes) {
+        return nodes.stream()
                 .allMatch(node -> client.recordWait(node + " is ready", () -> {
-                    restartExitedNodes();
+                    restartExitedNodes(nodes);
                     return client.sendGet(node, "/readyz").isSuccess();
                 }));
     }
 
-    private void restartExitedNodes() {
-        for (Node node : deployment.nodes()) {
+    private void restartExitedNodes(List<Node> nodes) {
+        for (Node node : nodes) {
             if (!chain.isRunning(node)) {
                 history.appendInterval(
                         Kind.NODE_EXIT, history.getTimeUs(), node.getStore(), node.id(), 0, Json.createObject());

@@ -29,16 +29,38 @@ record Catalog(String runId) {
         /** Scarce, and the only class that gets negative adjustments. */
         ADJUSTED(2, 60),
         /** Renamed, blocked and unblocked all the time. */
-        EDITED(2, 100_000_000);
+        EDITED(2, 100_000_000),
+        /** Scarce, with stock records and a small oversell limit, so that slices have standby parts. */
+        LOCATED(3, 0, 12),
+        /** Only sold beyond the exclusive part, and then delivered again. */
+        PROBED(1, 0, 12),
+        /** Counted, and so plentiful that no count changes {@code unlocated}. */
+        COUNTED(2, 0, 1_000_000),
+        /** Partly unlocated, and sold with goods in hand, so that the hubs cancel some finds. */
+        FOUND(4, 90, 10),
+        /** Scarce, sold with goods in hand, and counted, which renews the found limit. */
+        RECOUNTED(2, 40, 10);
 
         private final int itemCount;
         private final long initialStock;
+        private final long stockPerStore;
 
         ItemClass(int itemCount, long initialStock) {
+            this(itemCount, initialStock, 0);
+        }
+
+        ItemClass(int itemCount, long initialStock, long stockPerStore) {
             this.itemCount = itemCount;
             this.initialStock = initialStock;
+            this.stockPerStore = stockPerStore;
+        }
+
+        long getStockPerStore() {
+            return stockPerStore;
         }
     }
+
+    static final long NEW_ITEM_INTERVAL_US = 5_000_000;
 
     private static final int ACCOUNT_COUNT = 12;
     private static final long SMALL_OVERSELL_LIMIT = 4;
@@ -59,8 +81,18 @@ record Catalog(String runId) {
     }
 
     List<String> listExhaustibleSkus() {
-        return Stream.concat(listScarceSkus().stream(), listContestedSkus().stream())
+        return Stream.of(listScarceSkus(), listContestedSkus(), listScarceLocatedSkus())
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    List<String> listScarceLocatedSkus() {
+        return listSkus(ItemClass.LOCATED, ItemClass.FOUND, ItemClass.RECOUNTED);
+    }
+
+    /** Returns the sku that tills deliver at {@code timeUs}, before and after the operator creates its item. */
+    String getNewSku(long timeUs) {
+        return runId + "-NEW-" + timeUs / NEW_ITEM_INTERVAL_US;
     }
 
     List<String> listAccounts() {
@@ -93,8 +125,10 @@ record Catalog(String runId) {
                         .put("name", sku)
                         .put("unit", "each")
                         .put("stock", itemClass.initialStock)
+                        .put("stock_per_store", itemClass.stockPerStore)
+                        .put("is_fully_located", itemClass == ItemClass.COUNTED)
                         .put("is_monotonic", itemClass == ItemClass.MONOTONIC);
-                if (itemClass == ItemClass.STRICT || itemClass == ItemClass.LIMITED) {
+                if (itemClass == ItemClass.STRICT || itemClass == ItemClass.LIMITED || itemClass == ItemClass.LOCATED) {
                     item.put("oversell_limit", itemClass == ItemClass.STRICT ? 0 : SMALL_OVERSELL_LIMIT);
                 }
                 items.add(item);

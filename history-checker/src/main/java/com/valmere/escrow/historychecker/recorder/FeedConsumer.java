@@ -27,11 +27,13 @@ final class FeedConsumer {
                 workload.pickNode(0, random),
                 "/v1/feed?limit=" + Tasks.pickElement(random, PAGE_LIMITS),
                 request);
-        if (!page.isSuccess()) {
+        if (!page.response().hasNonNull("cursor")) {
             return false;
         }
+        // A 409 ledger_restored also has the cursor from which to continue.
         request = Json.createObject().put("after", Json.getText(page.response(), "cursor"));
-        return !page.response().hasNonNull("next")
+        return page.isSuccess()
+                && !page.response().hasNonNull("next")
                 && Json.getList(page.response(), "lagging_stores").isEmpty();
     }
 }

@@ -60,10 +60,11 @@ final class Operator {
     }
 
     void readHub(Node node) {
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0, 1 -> client.recordGet(Kind.HUB_PROGRESS_READ, node, "/v1/stores", Json.createObject());
             case 2 -> readItem(Kind.HUB_BALANCE_READ, node, catalog.listSkus(ItemClass.MONOTONIC));
             case 3 -> readItem(Kind.HUB_BALANCE_READ, node, catalog.listSkus(ItemClass.values()));
+            case 5 -> readItem(Kind.HUB_BALANCE_READ, node, catalog.listScarceLocatedSkus());
             case 4 -> readAccount(Kind.HUB_BALANCE_READ, node);
             default ->
                 workload.pickStoreWrite(random)

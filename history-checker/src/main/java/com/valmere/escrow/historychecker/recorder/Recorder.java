@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,18 +35,20 @@ public final class Recorder {
     private final Workload workload;
     private final StateReader stateReader;
     private final FeedConsumer feedConsumer;
+    private final ItemCreator itemCreator;
     private final AtomicInteger lastBacklogTillIndex = new AtomicInteger(1000);
     private final long seed;
     private final Random random;
 
-    public Recorder(Deployment deployment, RecordingClient client, long seed) {
+    public Recorder(Deployment deployment, RecordingClient client, long seed, boolean hasDisasters) {
         this.deployment = deployment;
         this.client = client;
         this.seed = seed;
         history = client.getHistory();
         random = new Random(seed);
         catalog = new Catalog(Long.toString(Instant.now().getEpochSecond()));
-        workload = new Workload(deployment, client, catalog);
+        workload = new Workload(deployment, client, catalog, hasDisasters);
+        itemCreator = new ItemCreator(workload);
         stateReader = new StateReader(workload);
         feedConsumer = new FeedConsumer(workload, seed);
     }
@@ -55,10 +58,12 @@ public final class Recorder {
         ObjectNode setup = Json.createObject()
                 .put("version", HistoryFile.VERSION)
                 .put("seed", seed)
+                .put("has_disasters", workload.hasDisasters)
                 .put("run_id", catalog.runId())
                 .put(
                         "started_at",
                         Instant.now().minusMillis(history.getTimeUs() / 1000).toString());
+        deployment.listStores().forEach(setup.putArray("stores")::add);
         setup.set("settings", stateReader.fetchBody(hub, "/v1/settings"));
         setup.putArray("earlier_balances").addAll(stateReader.readRecordsOfRun(hub, "/v1/balances", "balances"));
         List<ObjectNode> items = catalog.describeItems();
@@ -81,14 +86,33 @@ public final class Recorder {
                         item.deepCopy().retain("oversell_limit"));
             }
         }
+        importStock(hub, items);
         stateReader.fetchBody(hub, "/v1/propagation");
         history.appendInterval(Kind.SETUP, 0, 0, "", 200, setup);
     }
 
-    private void importRows(Node hub, String subject, List<ObjectNode> rows) {
+    /** The import skips a store until it is connected and has reached format version 2. */
+    private void importStock(Node hub, List<ObjectNode> items) {
+        List<ObjectNode> rows = items.stream()
+                .filter(item -> Json.getLong(item, "stock_per_store") > 0)
+                .flatMap(item -> listOpenStores().stream()
+                        .map(store -> item.deepCopy()
+                                .retain("sku")
+                                .put("store", store)
+                                .put("stock", Json.getLong(item, "stock_per_store"))))
+                .toList();
+        if (!Tasks.waitUntil(
+                RecordingClient.RECOVERY_TIMEOUT,
+                () -> Json.getList(importRows(hub, "stock", rows), "skipped_stores")
+                        .isEmpty())) {
+            throw new IllegalStateException("the stock import still has skipped_stores after the recovery timeout");
+        }
+    }
+
+    private JsonNode importRows(Node hub, String subject, List<ObjectNode> rows) {
         ObjectNode body = Json.createObject();
         body.putArray("rows").addAll(rows);
-        stateReader.fetchBody(hub, "POST", "/v1/imports/" + subject, body);
+        return stateReader.fetchBody(hub, "POST", "/v1/imports/" + subject, body);
     }
 
     /** Runs the clients until {@code faults} returns. Each till pauses for {@code pauseMs} between operations. */
@@ -101,6 +125,10 @@ public final class Recorder {
                 tasks.add(createLoop(
                         isRunning, pauseMs, new Till(workload, store, index, random.nextLong())::sendOperation));
             }
+            tasks.add(createLoop(
+                    isRunning,
+                    pauseMs + 300,
+                    new Till(workload, store, tillsPerStore, random.nextLong())::probeStandbyPart));
             tasks.add(createLoop(isRunning, pauseMs + 30, () -> operator.readSlice(store)));
             tasks.add(createLoop(isRunning, pauseMs + 80, operator::readOutcome));
             tasks.add(createLoop(isRunning, 60 * pauseMs + 600, operator::sendAdjustment));
@@ -110,8 +138,12 @@ public final class Recorder {
             tasks.add(createLoop(isRunning, pauseMs + 50, () -> operator.readHub(node)));
         }
         tasks.add(createLoop(isRunning, pauseMs + 50, feedConsumer::readPage));
-        for (String sku : catalog.listSkus(ItemClass.EDITED)) {
-            tasks.add(createLoop(isRunning, 10 * pauseMs, new ItemEditor(workload, sku, random.nextLong())::editItem));
+        tasks.add(createLoop(isRunning, 1000, itemCreator::createItems));
+        if (!workload.hasDisasters) {
+            for (String sku : catalog.listSkus(ItemClass.EDITED)) {
+                tasks.add(createLoop(
+                        isRunning, 10 * pauseMs, new ItemEditor(workload, sku, random.nextLong())::editItem));
+            }
         }
         tasks.add(() -> {
             try {
@@ -132,6 +164,33 @@ public final class Recorder {
         };
     }
 
+    public List<Integer> listOpenStores() {
+        return workload.listOpenStores();
+    }
+
+    /** Excludes the store from later waits, retries and final reads. */
+    public void markRetired(int store) {
+        workload.markRetired(store);
+    }
+
+    /** Blocks an old and a new item, and then runs {@code restore}, which loses both blocks at the hubs. */
+    public void recordHubRestore(Runnable restore) {
+        Node hub = deployment.listHubs().getFirst();
+        String oldSku = Tasks.pickElement(random, catalog.listSkus(ItemClass.EDITED));
+        for (String sku : List.of(oldSku, catalog.runId() + "-BLOCKED-" + history.getTimeUs())) {
+            client.recordPut(
+                    Kind.ITEM_EDIT,
+                    hub,
+                    "/v1/items/" + sku,
+                    Json.createObject().put("name", sku).put("blocked", true),
+                    RecordingClient.RECOVERY_TIMEOUT);
+        }
+        itemCreator.suspendCreation();
+        stateReader.fetchBody(hub, "/v1/propagation");
+        restore.run();
+        itemCreator.restartCreation();
+    }
+
     /** Sells without pauses until the store has accepted at least {@code saleCount} more sales. */
     public void recordBacklog(int store, int saleCount) {
         Tasks.runConcurrently(Collections.<Runnable>nCopies(BACKLOG_TILL_COUNT, () -> {
@@ -147,7 +206,10 @@ public final class Recorder {
 
     /** Waits until every hub shows every store as connected, with all that it has acknowledged so far. */
     public boolean waitForMerge() {
-        Map<Integer, Long> positions = workload.getAcknowledgedPositions();
+        return waitForMerge(workload.getAcknowledgedPositions());
+    }
+
+    private boolean waitForMerge(Map<Integer, Long> positions) {
         return client.recordWait(
                 "every hub has merged and archived " + positions,
                 () -> deployment.listHubs().stream().allMatch(hub -> hasMerged(hub, positions)));
@@ -157,7 +219,7 @@ public final class Recorder {
         Event read = client.recordGet(Kind.HUB_PROGRESS_READ, hub, "/v1/stores", Json.createObject());
         return read.isSuccess()
                 && Json.getList(read.response(), "stores").stream()
-                        .filter(progress -> deployment.listStores().contains((int) Json.getLong(progress, "store")))
+                        .filter(progress -> listOpenStores().contains((int) Json.getLong(progress, "store")))
                         .allMatch(progress -> Json.getText(progress, "mode").equals("connected")
                                 && Math.min(
                                                 Json.getLong(progress, "merged_position"),
@@ -169,24 +231,33 @@ public final class Recorder {
     public void recordFinalState() {
         waitForMerge();
         resendWrites();
-        waitForMerge();
+        // A repeated stock import must change nothing.
+        importStock(deployment.listHubs().getFirst(), catalog.describeItems());
+        client.recordWait(
+                "every item exists, and no delivery is pending",
+                () -> itemCreator.createItems()
+                        && listOpenStores().stream().noneMatch(stateReader::hasPendingDeliveries));
+        waitForMerge(listOpenStores().stream().collect(Collectors.toMap(store -> store, stateReader::readPosition)));
         client.recordWait("claims, external actions and directives are settled", this::isSettled);
         client.recordWait("the feed has ended, with no lagging store", feedConsumer::readPage);
         for (Node hub : deployment.listHubs()) {
             history.appendInterval(
                     Kind.FINAL_HUB_STATE, history.getTimeUs(), 0, hub.id(), 200, stateReader.readHubState(hub));
         }
-        for (int store : deployment.listStores()) {
+        for (int store : listOpenStores()) {
             history.appendInterval(
                     Kind.FINAL_STORE_STATE, history.getTimeUs(), store, "", 200, stateReader.readStoreState(store));
         }
     }
 
-    /** Resends every write whose outcome is unknown, and a sample of the others. */
+    /** Resends every write whose outcome is unknown, a sample of the others, and each adjustment that a restore may have lost. */
     private void resendWrites() {
         List<Write> writes = workload.listWrites();
         Queue<Write> queue = new ConcurrentLinkedQueue<>(writes.stream()
-                .filter(write -> !workload.isAnswered(write) || random.nextInt(writes.size()) < FINAL_REPLAY_COUNT)
+                .filter(write -> write.store() == 0 || listOpenStores().contains(write.store()))
+                .filter(write -> !workload.isAnswered(write)
+                        || (workload.hasDisasters && write.store() == 0)
+                        || random.nextInt(writes.size()) < FINAL_REPLAY_COUNT)
                 .toList());
         Runnable resolver = () -> {
             Write write;
@@ -208,16 +279,14 @@ public final class Recorder {
                         .allMatch(progress -> Json.getLong(progress, "open_claim_count") == 0)
                 && stateReader.readRecordsOfRun(hub, "/v1/external-actions?state=pending", "external_actions").stream()
                         .noneMatch(action -> action.has("supplier"))
-                && deployment.listStores().stream()
-                        .allMatch(store -> stateReader.readSlices(store).equals(stateReader.readHeldSlices(store)));
+                && listOpenStores().stream().allMatch(stateReader::matchesHubs);
     }
 
-    /** For each scarce item, tries to sell one unit more than its stock at one store, and then exactly its stock. */
+    /** For each scarce item, tries to sell one unit more than its stock at one store, then exactly its stock, and then one unit at every store. */
     public void recordDrain() {
         var sequence = new AtomicLong();
         Tasks.runConcurrently(catalog.listExhaustibleSkus().stream()
-                .<Runnable>map(
-                        sku -> () -> drainItem(sku, Tasks.pickElement(random, deployment.listStores()), sequence))
+                .<Runnable>map(sku -> () -> drainItem(sku, Tasks.pickElement(random, listOpenStores()), sequence))
                 .toList());
     }
 
@@ -229,6 +298,7 @@ public final class Recorder {
             // A refusal is legitimate when a recall takes longer than the borrow timeout.
             Tasks.waitUntil(RecordingClient.RECOVERY_TIMEOUT, () -> sellUnits(sku, stock, store, sequence));
         }
+        listOpenStores().forEach(other -> sellUnits(sku, 1, other, sequence));
     }
 
     private boolean sellUnits(String sku, long quantity, int store, AtomicLong sequence) {

@@ -7,6 +7,7 @@ import com.valmere.escrow.historychecker.recorder.Deployment.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,12 +21,20 @@ final class StateReader {
 
     ObjectNode readHubState(Node hub) {
         ObjectNode state = Json.createObject();
-        for (String name : List.of("items", "balances", "compensations", "external-actions", "discrepancies")) {
+        for (String name :
+                List.of("items", "balances", "compensations", "external-actions", "discrepancies", "recounts")) {
             String field = name.replace('-', '_');
             state.putArray(field).addAll(readRecordsOfRun(hub, "/v1/" + name, field));
         }
+        if (workload.hasDisasters) {
+            state.putArray("entries").addAll(readRecordsOfRun(hub, "/v1/feed?sources=hub", "entries"));
+        }
+        var retiredStock = state.putArray("retired_stock");
         var operations = state.putArray("operations");
         for (int store : workload.deployment.listStores()) {
+            if (!workload.listOpenStores().contains(store)) {
+                retiredStock.addAll(readRecordsOfRun(hub, "/v1/stores/" + store + "/stock", "stock"));
+            }
             operations.addAll(readRecordsOfRun(hub, "/v1/stores/" + store + "/operations", "operations"));
         }
         return state;
@@ -34,10 +43,13 @@ final class StateReader {
     /** Reads the store's slices, the hubs' record of them, and the balances of its share of the gift cards. */
     ObjectNode readStoreState(int store) {
         ObjectNode state = Json.createObject();
-        state.set("slices", readSlices(store));
-        state.set("held", readHeldSlices(store));
+        state.set("slices", readItemField(store, "slice_if_cut"));
+        state.set("exclusive", readItemField(store, "slice"));
+        state.set("stock", readItemField(store, "stock"));
+        state.set("held", readHubField(store, "slices", "held"));
+        state.set("hub_stock", readHubField(store, "stock", "stock"));
         ObjectNode giftCards = state.putObject("gift_cards");
-        List<Integer> stores = workload.deployment.listStores();
+        List<Integer> stores = workload.listOpenStores();
         List<String> codes = workload.listGiftCardCodes();
         for (int index = stores.indexOf(store); index < codes.size(); index += stores.size()) {
             ObjectNode body = Json.createObject().put("code", codes.get(index));
@@ -46,25 +58,45 @@ final class StateReader {
         return state;
     }
 
-    /** Returns the store's nonzero slices by sku. */
-    ObjectNode readSlices(int store) {
-        ObjectNode slices = Json.createObject();
-        for (String sku : workload.catalog.listSkus(ItemClass.values())) {
-            long slice = Json.getLong(fetchBody(pickNode(store), "/v1/items/" + sku), "slice");
-            if (slice != 0) {
-                slices.put(sku, slice);
-            }
-        }
-        return slices;
+    /** Whether the store's slices and stock records equal the hubs' record of them. */
+    boolean matchesHubs(int store) {
+        return readItemField(store, "slice_if_cut").equals(readHubField(store, "slices", "held"))
+                && readItemField(store, "stock").equals(readHubField(store, "stock", "stock"));
     }
 
-    /** Returns the hubs' record of the store's nonzero slices by sku. */
-    ObjectNode readHeldSlices(int store) {
-        ObjectNode slices = Json.createObject();
-        readRecordsOfRun(pickNode(0), "/v1/stores/" + store + "/slices", "slices").stream()
-                .filter(slice -> Json.getLong(slice, "held") != 0)
-                .forEach(slice -> slices.put(Json.getText(slice, "sku"), Json.getLong(slice, "held")));
-        return slices;
+    boolean hasPendingDeliveries(int store) {
+        return fetchBody(pickNode(store), "/v1/pending-deliveries").toString().contains(workload.catalog.runId());
+    }
+
+    long readPosition(int store) {
+        return workload.deployment.listNodes(store).stream()
+                .mapToLong(node -> Json.getLong(fetchBody(node, "/v1/status"), "position"))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns, by sku, the nonzero values of a field of the catalog's items at the store. */
+    private ObjectNode readItemField(int store, String field) {
+        return indexBySku(
+                workload.catalog.listSkus(ItemClass.values()).stream()
+                        .map(sku -> fetchBody(pickNode(store), "/v1/items/" + sku)),
+                field);
+    }
+
+    /** Returns the same from the hubs' list {@code /v1/stores/STORE/collection}. */
+    private ObjectNode readHubField(int store, String collection, String field) {
+        List<String> skus = workload.catalog.listSkus(ItemClass.values());
+        return indexBySku(
+                readRecordsOfRun(pickNode(0), "/v1/stores/" + store + "/" + collection, collection).stream()
+                        .filter(entry -> skus.contains(Json.getText(entry, "sku"))),
+                field);
+    }
+
+    private static ObjectNode indexBySku(Stream<JsonNode> entries, String field) {
+        ObjectNode values = Json.createObject();
+        entries.filter(entry -> Json.getLong(entry, field) != 0)
+                .forEach(entry -> values.put(Json.getText(entry, "sku"), Json.getLong(entry, field)));
+        return values;
     }
 
     /** Keeps all gift cards, because their ids are hashes. */

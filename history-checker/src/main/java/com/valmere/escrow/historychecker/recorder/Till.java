@@ -1,5 +1,7 @@
 package com.valmere.escrow.historychecker.recorder;
 
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
 import com.valmere.escrow.historychecker.recorder.Catalog.ItemClass;
 import com.valmere.escrow.historychecker.recorder.Workload.Write;
@@ -23,6 +25,7 @@ final class Till {
     private final Random random;
     private final List<Write> reversibleSales = new ArrayList<>();
     private long sequence;
+    private volatile boolean isPartitioned;
 
     Till(Workload workload, int store, int index, long seed) {
         this.workload = workload;
@@ -33,7 +36,7 @@ final class Till {
     }
 
     void sendOperation() {
-        Write write = createOperation();
+        Write write = random.nextInt(4) == 0 ? createStockOperation() : createOperation();
         switch (random.nextInt(25)) {
             case 0, 1 -> sendConcurrently(write, write);
             case 2 -> sendConcurrently(write, createConflict(write));
@@ -62,6 +65,22 @@ final class Till {
         return workload.sendWrite(createWrite("sales", body), random).isSuccess();
     }
 
+    /** Sells one unit more than the store may spend without a borrow, and then restores the stock. */
+    void probeStandbyPart() {
+        String sku = catalog.listSkus(ItemClass.PROBED).getFirst();
+        ObjectNode line = Json.createObject().put("sku", sku);
+        Event read = workload.client.recordGet(
+                Kind.SLICE_READ, workload.pickNode(store, random), "/v1/items/" + sku, line.deepCopy());
+        ObjectNode body = Json.createObject();
+        body.putArray("lines").add(line.put("quantity", Json.getLong(read.response(), "slice") + 1));
+        if (read.isSuccess()
+                && workload.sendWrite(createWrite("sales", body.deepCopy()), random)
+                                .status()
+                        != 409) {
+            workload.sendWrite(createWrite("deliveries", body), random);
+        }
+    }
+
     private void sendConcurrently(Write... writes) {
         Tasks.runConcurrently(Arrays.stream(writes)
                 .<Runnable>map(write -> () -> sendWithRetries(write))
@@ -71,9 +90,51 @@ final class Till {
     /** Leaves some outcomes unknown until the end of the run. */
     private void sendWithRetries(Write write) {
         int remainingCount = 1 + random.nextInt(MAX_ATTEMPT_COUNT);
-        while (workload.sendWrite(write, random).needsRetry() && --remainingCount > 0) {
+        Event attempt = workload.sendWrite(write, random);
+        while (attempt.needsRetry() && --remainingCount > 0) {
             Tasks.sleepMs(100);
+            attempt = workload.sendWrite(write, random);
         }
+        isPartitioned = Json.getText(attempt.response(), "mode").equals("partitioned");
+    }
+
+    /** Returns an operation on an item that has stock records, or that the store may not know yet. */
+    private Write createStockOperation() {
+        int percentile = random.nextInt(100);
+        List<String> skus = catalog.listSkus(ItemClass.LOCATED, ItemClass.COUNTED, ItemClass.FOUND);
+        if (percentile < 40) {
+            return createFinalSale(skus);
+        } else if (percentile < 62) {
+            return createGoodsInHandSale();
+        } else if (percentile < 82) {
+            return createWrite(
+                    "deliveries", createSingleLineBody(skus).put("reason", percentile < 76 ? "delivery" : "transfer"));
+        } else if (percentile < 86) {
+            return createWrite("write-offs", createSingleLineBody(skus).put("reason", "transfer"));
+        } else if (percentile < 92) {
+            String sku = catalog.getNewSku(workload.client.getHistory().getTimeUs());
+            return createWrite("deliveries", createSingleLineBody(List.of(sku)));
+        }
+        return createCount(random.nextBoolean() ? ItemClass.COUNTED : ItemClass.RECOUNTED);
+    }
+
+    /** Uses the found limit of items that are never counted only in a cut, after which the hubs can cancel a find. */
+    private Write createGoodsInHandSale() {
+        List<String> skus = isPartitioned && random.nextBoolean()
+                ? catalog.listSkus(ItemClass.FOUND)
+                : catalog.listSkus(ItemClass.RECOUNTED, ItemClass.STRICT);
+        Write sale = createWrite("sales", createSingleLineBody(skus).put("goods_in_hand", true));
+        reversibleSales.add(sale);
+        return sale;
+    }
+
+    private Write createCount(ItemClass itemClass) {
+        ObjectNode body = Json.createObject();
+        body.putArray("lines")
+                .addObject()
+                .put("sku", Tasks.pickElement(random, catalog.listSkus(itemClass)))
+                .put("quantity", itemClass.getStockPerStore() + random.nextLong(-10, 11));
+        return createWrite("counts", body);
     }
 
     private Write createOperation() {
@@ -129,9 +190,13 @@ final class Till {
 
     /** Returns a sale that is never voided. */
     private Write createFinalSale(List<String> skus) {
+        return createWrite("sales", createSingleLineBody(skus));
+    }
+
+    private ObjectNode createSingleLineBody(List<String> skus) {
         ObjectNode body = Json.createObject();
         addLine(body.putArray("lines"), skus);
-        return createWrite("sales", body);
+        return body;
     }
 
     private Write createVoid(Write sale) {
@@ -155,10 +220,21 @@ final class Till {
         if (sale.has("earn_points")) {
             body.put("reverse_points", Json.getLong(sale, "earn_points"));
         }
+        if (sale.has("redeem_points") && random.nextBoolean()) {
+            body.put("restore_points", Json.getLong(sale, "redeem_points") + (random.nextInt(4) == 0 ? 1 : 0));
+        }
+        if (sale.get("gift_card") instanceof ObjectNode payment && random.nextBoolean()) {
+            long amount = Json.getLong(payment, "amount") + (random.nextInt(4) == 0 ? 1 : 0);
+            body.set("gift_card", payment.deepCopy().put("amount", amount));
+        }
         return createWrite("returns", body);
     }
 
+    /** Two branches of a log may each accept one body, so a disaster run omits conflicts that a void could name. */
     private Write createConflict(Write write) {
+        if (workload.hasDisasters && !write.path().equals("/v1/write-offs")) {
+            return write;
+        }
         ObjectNode body = write.body().deepCopy();
         if (body.has("lines")) {
             ObjectNode line = (ObjectNode) body.get("lines").get(0);

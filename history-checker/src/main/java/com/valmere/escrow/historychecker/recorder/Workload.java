@@ -23,16 +23,29 @@ final class Workload {
     final Deployment deployment;
     final RecordingClient client;
     final Catalog catalog;
+    final boolean hasDisasters;
 
     private final List<Write> writes = new ArrayList<>();
     private final List<String> giftCardCodes = new ArrayList<>();
+    private final Set<Integer> retiredStores = ConcurrentHashMap.newKeySet();
     private final Set<Write> answeredWrites = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> acknowledgedPositions = new ConcurrentHashMap<>();
 
-    Workload(Deployment deployment, RecordingClient client, Catalog catalog) {
+    Workload(Deployment deployment, RecordingClient client, Catalog catalog, boolean hasDisasters) {
         this.deployment = deployment;
         this.client = client;
         this.catalog = catalog;
+        this.hasDisasters = hasDisasters;
+    }
+
+    void markRetired(int store) {
+        retiredStores.add(store);
+    }
+
+    List<Integer> listOpenStores() {
+        return deployment.listStores().stream()
+                .filter(store -> !retiredStores.contains(store))
+                .toList();
     }
 
     synchronized Write createWrite(int store, String path, ObjectNode body) {

@@ -20,8 +20,9 @@ final class HistoryEditor {
     /** The index of the history before any edit. */
     final History original;
 
-    HistoryEditor() throws IOException {
-        events = new ArrayList<>(HistoryFile.readEvents(Path.of("src/test/resources/golden/history-v1.jsonl.gz")));
+    HistoryEditor(String goldenName) throws IOException {
+        events =
+                new ArrayList<>(HistoryFile.readEvents(Path.of("src/test/resources/golden", goldenName + ".jsonl.gz")));
         original = new History(events);
     }
 
@@ -43,6 +44,20 @@ final class HistoryEditor {
 
     Operation findAccepted(String collection) {
         return findOperation(operation -> operation.isAccepted() && operation.isIn(collection));
+    }
+
+    /** Returns a return that is the only reversal of an earlier sale of its own store. */
+    Operation findOnlyReturn() {
+        return findOperation(candidate -> candidate.isAccepted()
+                && candidate.isIn("returns")
+                && candidate.getOriginal().store() == candidate.identity().store()
+                && original.findAcceptedSale(candidate.getOriginal())
+                        .filter(sale -> sale.getPosition() < candidate.getPosition())
+                        .isPresent()
+                && original.listAccepted().stream()
+                                .filter(other -> other.getOriginal().equals(candidate.getOriginal()))
+                                .count()
+                        == 1);
     }
 
     /** Returns a list of the last hub's final state. */

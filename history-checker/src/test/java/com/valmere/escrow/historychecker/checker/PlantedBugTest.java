@@ -9,7 +9,6 @@ import com.valmere.escrow.historychecker.history.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,22 +16,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Each bug is an edit of a passing history, and must violate the rule that exists for it. */
 class PlantedBugTest {
-    record Bug(String name, Rule rule, Consumer<HistoryEditor> edit) {
-        @Override
-        public String toString() {
-            return name;
-        }
-    }
-
-    @Test
-    void uneditedHistoryPasses() throws IOException {
-        Report report = Checker.checkHistory(new HistoryEditor().events);
+    @ParameterizedTest
+    @ValueSource(strings = {Bug.DEFAULT_GOLDEN_NAME, StockBugs.GOLDEN_NAME, DisasterBugs.GOLDEN_NAME})
+    void uneditedHistoryPasses(String goldenName) throws IOException {
+        Report report = Checker.checkHistory(new HistoryEditor(goldenName).events);
 
         assertThat(report.getViolatedRules()).as(report.formatReport()).isEmpty();
     }
@@ -46,7 +40,7 @@ class PlantedBugTest {
     @MethodSource("listBugs")
     @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
     void checkerDetectsPlantedBug(Bug bug) throws IOException {
-        var editor = new HistoryEditor();
+        var editor = new HistoryEditor(bug.goldenName());
 
         bug.edit().accept(editor);
 
@@ -62,7 +56,9 @@ class PlantedBugTest {
                         listHubBugs(),
                         listFeedBugs(),
                         listItemEditBugs(),
-                        listRunBugs())
+                        listRunBugs(),
+                        StockBugs.listBugs(),
+                        DisasterBugs.listBugs())
                 .flatMap(List::stream);
     }
 
@@ -315,11 +311,11 @@ class PlantedBugTest {
                 new Bug(
                         "an excess of points alone is not listed",
                         Rule.EXCESS_RETURN_IS_LISTED,
-                        editor -> addToField(findOnlyReturn(editor).getBody(), "reverse_points", 1_000)),
+                        editor -> addToField(editor.findOnlyReturn().getBody(), "reverse_points", 1_000)),
                 new Bug(
                         "a store reverses more points than its sale earned",
                         Rule.SALE_IS_REVERSED_ONCE,
-                        editor -> addToField(findOnlyReturn(editor).getBody(), "reverse_points", 1_000)),
+                        editor -> addToField(editor.findOnlyReturn().getBody(), "reverse_points", 1_000)),
                 new Bug(
                         "a return without an excess is listed",
                         Rule.EXCESS_RETURN_IS_LISTED,
@@ -327,7 +323,7 @@ class PlantedBugTest {
                                 .addObject()
                                 .set(
                                         "original",
-                                        findOnlyReturn(editor).getBody().get("original"))));
+                                        editor.findOnlyReturn().getBody().get("original"))));
     }
 
     private static List<Bug> listFeedBugs() {
@@ -430,21 +426,6 @@ class PlantedBugTest {
                         Rule.HISTORY_IS_COMPLETE,
                         editor -> editor.replaceStatus(
                                 editor.findAccepted("sales").outcome(), 503)));
-    }
-
-    /** Returns a return that is the only reversal of an earlier sale of its own store. */
-    private static Operation findOnlyReturn(HistoryEditor editor) {
-        return editor.findOperation(candidate -> candidate.isAccepted()
-                && candidate.isIn("returns")
-                && candidate.getOriginal().store() == candidate.identity().store()
-                && editor.original
-                        .findAcceptedSale(candidate.getOriginal())
-                        .filter(sale -> sale.getPosition() < candidate.getPosition())
-                        .isPresent()
-                && editor.original.listAccepted().stream()
-                                .filter(other -> other.getOriginal().equals(candidate.getOriginal()))
-                                .count()
-                        == 1);
     }
 
     private static void exceedSlice(HistoryEditor editor) {

@@ -1,0 +1,189 @@
+package com.valmere.escrow.historychecker.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.valmere.escrow.historychecker.checker.Ledger.Effect;
+import com.valmere.escrow.historychecker.checker.Ledger.EffectType;
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** Stock records follow from the import and the operations, and finds stay within their limits. */
+record StockChecks(History history, Ledger ledger, Report report) {
+    void checkAll() {
+        checkFinalState();
+        Map<Key, List<Event>> readsByKey =
+                history.listSuccesses(Kind.SLICE_READ).stream().collect(groupingBy(read -> Key.parse(read.request())));
+        for (StockRecord record : StockRecord.replayHistory(history)) {
+            readsByKey
+                    .getOrDefault(record.key(), List.of())
+                    .forEach(read -> checkRecord(record, read, Json.getLong(read.response(), "stock")));
+            checkFinalRecord(record);
+            checkFoundLimit(record);
+            checkRecount(record);
+        }
+        for (Key key : ledger.listKeys()) {
+            ledger.listEffects(key).stream()
+                    .filter(effect -> effect.type() == EffectType.CANCELLED_FIND)
+                    .forEach(cancellation -> checkCancellation(key, cancellation));
+        }
+    }
+
+    /** Runs the checks that need no order of operations. */
+    void checkFinalState() {
+        List<Event> storeStates = history.listEvents(Kind.FINAL_STORE_STATE);
+        for (Event state : storeStates) {
+            JsonNode stock = state.response().path("stock");
+            JsonNode hubStock = state.response().path("hub_stock");
+            report.checkFact(
+                    Rule.STOCK_RECORD_MATCHES_HISTORY,
+                    stock.equals(hubStock),
+                    () -> "store %d has %s, and the hubs record %s".formatted(state.store(), stock, hubStock));
+        }
+        for (JsonNode item : history.listFinalEntries("items")) {
+            Key key = Key.parse(item);
+            long located = storeStates.stream()
+                            .mapToLong(state -> Json.getLong(state.response().path("hub_stock"), key.name()))
+                            .sum()
+                    + history.listFinalEntries("retired_stock").stream()
+                            .filter(entry -> Key.parse(entry).equals(key))
+                            .mapToLong(entry -> Json.getLong(entry, "stock"))
+                            .sum();
+            findImportRow(key)
+                    .ifPresent(row -> report.checkFact(
+                            Rule.STOCK_RECORDS_SUM_TO_BALANCE,
+                            BalanceChecks.getNetBalance(item)
+                                    == located
+                                            + (row.path("is_fully_located").asBoolean()
+                                                    ? 0
+                                                    : Json.getLong(item, "unlocated")),
+                            () -> "the stock records sum to %d for %s".formatted(located, item)));
+        }
+        if (!storeStates.isEmpty()) {
+            checkPendingLines();
+        }
+    }
+
+    void checkFinalRecord(StockRecord record) {
+        history.listEvents(Kind.FINAL_STORE_STATE)
+                .forEach(state -> checkRecord(
+                        record,
+                        state,
+                        Json.getLong(
+                                state.response().path("stock"), record.key().name())));
+    }
+
+    private void checkRecord(StockRecord record, Event read, long stock) {
+        if (read.store() == record.store()) {
+            report.checkFact(
+                    Rule.STOCK_RECORD_MATCHES_HISTORY,
+                    record.canEqual(stock, read, ledger.sumCancelledFinds(record.store(), record.key())),
+                    () -> "store %d has stock %d of %s at %d us, after %s"
+                            .formatted(
+                                    record.store(),
+                                    stock,
+                                    record.key(),
+                                    read.startUs(),
+                                    record.changes().reversed().stream()
+                                            .filter(change -> change.operation().getAnsweredUs() < read.startUs())
+                                            .findFirst()));
+        }
+    }
+
+    /** Only a merged count renews the limit, so it holds for all finds of a cut together, too. */
+    private void checkFoundLimit(StockRecord record) {
+        boolean isStrict = findImportRow(record.key())
+                .filter(row -> Json.getText(row, "oversell_limit").equals("0"))
+                .isPresent();
+        long limit = isStrict ? 0 : Json.getLong(history.getSetup().path("settings"), "found_limit");
+        Map<Event, Long> foundByCut = new HashMap<>();
+        for (StockRecord.Change change : record.changes()) {
+            Operation sale = change.operation();
+            long found = sale.sumFoundLines(record.key());
+            if (found > 0) {
+                long foundInCut = history.findCut(sale)
+                        .filter(cut -> cut.contains(sale.getAnsweredUs()))
+                        .map(cut -> foundByCut.merge(cut, found, Long::sum))
+                        .orElse(0L);
+                report.checkFact(
+                        Rule.FIND_IS_WITHIN_LIMIT,
+                        sale.getBody().has("goods_in_hand")
+                                && found <= sale.sumLines(record.key())
+                                && Math.max(change.found(), foundInCut) <= limit,
+                        () -> "%s, with %d found in its cut and a limit of %d".formatted(change, foundInCut, limit));
+            }
+        }
+    }
+
+    private void checkRecount(StockRecord record) {
+        long cancelled = ledger.sumCancelledFinds(record.store(), record.key());
+        long found = record.changes().stream()
+                .mapToLong(change -> change.operation().sumFoundLines(record.key()))
+                .sum();
+        if (cancelled != 0) {
+            report.checkFact(
+                    Rule.CANCELLED_FIND_IS_BACKED,
+                    cancelled > 0 && cancelled <= found,
+                    () -> "store %d found %d of %s, and %d were cancelled"
+                            .formatted(record.store(), found, record.key(), cancelled));
+        }
+        if (record.getFinalFound() > cancelled
+                && !history.listEvents(Kind.FINAL_HUB_STATE).isEmpty()) {
+            report.checkFact(
+                    Rule.FIND_IS_LISTED_FOR_RECOUNT,
+                    history.listFinalEntries("recounts").stream()
+                            .anyMatch(recount -> Key.parse(recount).equals(record.key())
+                                    && Json.getLong(recount, "store") == record.store()),
+                    () -> "no recount is listed after %s, with %d cancelled"
+                            .formatted(record.changes().getLast(), cancelled));
+        }
+    }
+
+    private void checkCancellation(Key key, Effect cancellation) {
+        long maximumBalance = ledger.sumDeltas(
+                key,
+                effect -> effect.delta() > 0
+                        ? effect.sentUs() < cancellation.mergedUs()
+                        : effect.mergedUs() < cancellation.sentUs());
+        report.checkFact(
+                Rule.CANCELLED_FIND_IS_BACKED,
+                maximumBalance + cancellation.delta() >= 0,
+                () -> "the balance of %s was at most %d before %s".formatted(key, maximumBalance, cancellation));
+    }
+
+    private void checkPendingLines() {
+        Map<Identity, List<JsonNode>> bookedLines = new HashMap<>();
+        for (JsonNode row : history.listFinalEntries("operations")) {
+            Identity identity = Identity.parse(row);
+            if (identity.till().equals(Identity.PENDING_DELIVERY_TILL)) {
+                bookedLines
+                        .computeIfAbsent(Identity.parse(identity.store(), row.path("original")), _ -> new ArrayList<>())
+                        .addAll(Json.getList(row, "lines"));
+            }
+        }
+        for (Operation delivery : history.listAccepted("deliveries")) {
+            List<JsonNode> pendingLines = Json.getList(delivery.outcome().response(), "pending_lines");
+            if (!pendingLines.isEmpty()) {
+                List<JsonNode> booked = bookedLines.remove(delivery.identity());
+                report.checkFact(
+                        Rule.PENDING_LINE_IS_BOOKED_ONCE,
+                        pendingLines.equals(booked),
+                        () -> booked + " was booked for " + delivery);
+            }
+        }
+        report.checkFact(
+                Rule.PENDING_LINE_IS_BOOKED_ONCE, bookedLines.isEmpty(), () -> "never pending: " + bookedLines);
+    }
+
+    private Optional<JsonNode> findImportRow(Key key) {
+        return Json.getList(history.getSetup(), "items").stream()
+                .filter(row -> Key.parse(row).equals(key))
+                .findFirst();
+    }
+}

@@ -1,0 +1,84 @@
+package com.valmere.escrow.historychecker.checker;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** The reference model of one store's record of one item, without cancelled finds. Immutable. */
+record StockRecord(int store, Key key, long importedStock, List<Change> changes) {
+    /** An operation, the record after it, and the units found since the last count. */
+    record Change(Operation operation, long stock, long found) {}
+
+    /** Returns the records of every store and imported item. */
+    static List<StockRecord> replayHistory(History history) {
+        Map<Key, List<Operation>> operationsByItem = new HashMap<>();
+        history.listAccepted().stream()
+                .sorted(Comparator.comparingLong(Operation::getPosition))
+                .forEach(operation -> resolveVoid(history, operation)
+                        .listItems()
+                        .forEach(key -> operationsByItem
+                                .computeIfAbsent(key, _ -> new ArrayList<>())
+                                .add(operation)));
+        return Json.getList(history.getSetup(), "items").stream()
+                .flatMap(item -> Json.getList(history.getSetup(), "stores").stream()
+                        .map(store -> replayOperations(
+                                history,
+                                store.asInt(),
+                                item,
+                                operationsByItem.getOrDefault(Key.parse(item), List.of()))))
+                .toList();
+    }
+
+    private static StockRecord replayOperations(History history, int store, JsonNode item, List<Operation> operations) {
+        Key key = Key.parse(item);
+        long importedStock = Json.getLong(item, "stock_per_store");
+        long stock = importedStock;
+        long found = 0;
+        List<Change> changes = new ArrayList<>();
+        for (Operation operation : operations) {
+            if (operation.identity().store() == store) {
+                long quantity = resolveVoid(history, operation).sumLines(key);
+                stock = switch (operation.outcome().subject()) {
+                    case "/v1/counts" -> quantity;
+                    case "/v1/sales", "/v1/write-offs" -> stock - quantity + operation.sumFoundLines(key);
+                    default -> Json.getText(operation.getBody(), "restock").equals("false") ? stock : stock + quantity;
+                };
+                found = operation.isIn("counts") ? 0 : found + operation.sumFoundLines(key);
+                changes.add(new Change(operation, stock, found));
+            }
+        }
+        return new StockRecord(store, key, importedStock, changes);
+    }
+
+    /** Returns the operation that has the lines: for a void, its sale. */
+    private static Operation resolveVoid(History history, Operation operation) {
+        return operation.isIn("voids")
+                ? history.findAcceptedSale(operation.getOriginal()).orElse(operation)
+                : operation;
+    }
+
+    /** Returns the units found since the last count. */
+    long getFinalFound() {
+        return changes.isEmpty() ? 0 : changes.getLast().found();
+    }
+
+    /** Whether the record can have been {@code stock} during the read, if the hubs cancelled {@code cancelled} found units in the run. */
+    boolean canEqual(long stock, Event read, long cancelled) {
+        for (Change change : changes.reversed()) {
+            if (change.operation().sentUs() < read.endUs()
+                    && stock <= change.stock()
+                    && stock >= change.stock() - Math.min(change.found(), cancelled)) {
+                return true;
+            }
+            if (change.operation().getAnsweredUs() < read.startUs()) {
+                return false;
+            }
+        }
+        return stock == importedStock;
+    }
+}

@@ -1,0 +1,43 @@
+package com.valmere.escrow.historychecker.recorder;
+
+import com.valmere.escrow.historychecker.history.Json;
+import com.valmere.escrow.historychecker.recorder.Deployment.Node;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Creates the items whose skus the tills are already delivering. Thread-safe. */
+final class ItemCreator {
+    private final Workload workload;
+    private long nextItemTimeUs;
+    private boolean isSuspended;
+
+    ItemCreator(Workload workload) {
+        this.workload = workload;
+    }
+
+    /** Returns whether every item up to the present exists. */
+    synchronized boolean createItems() {
+        while (!isSuspended && nextItemTimeUs <= workload.client.getHistory().getTimeUs()) {
+            String sku = workload.catalog.getNewSku(nextItemTimeUs);
+            Node hub = workload.pickNode(0, ThreadLocalRandom.current());
+            if (!workload.client
+                    .sendRequest(
+                            hub, "PUT", "/v1/items/" + sku, Json.createObject().put("name", sku))
+                    .isSuccess()) {
+                return false;
+            }
+            nextItemTimeUs += Catalog.NEW_ITEM_INTERVAL_US;
+        }
+        return !isSuspended;
+    }
+
+    /** The runbook allows no new item between a restore of the hubs and the resync. */
+    synchronized void suspendCreation() {
+        isSuspended = true;
+    }
+
+    /** Starts again at the first item, because restored hubs may have lost any. */
+    synchronized void restartCreation() {
+        isSuspended = false;
+        nextItemTimeUs = 0;
+    }
+}

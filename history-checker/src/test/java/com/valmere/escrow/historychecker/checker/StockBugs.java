@@ -1,0 +1,215 @@
+package com.valmere.escrow.historychecker.checker;
+
+import static com.valmere.escrow.historychecker.checker.HistoryEditor.addToField;
+
+import com.valmere.escrow.historychecker.history.Event;
+import com.valmere.escrow.historychecker.history.Event.Kind;
+import com.valmere.escrow.historychecker.history.Json;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Planted bugs in standby parts, stock records, finds, shortage causes, refunds and pending deliveries. */
+final class StockBugs {
+    static final String GOLDEN_NAME = "history-v2";
+
+    private StockBugs() {}
+
+    static List<Bug> listBugs() {
+        return List.of(
+                createBug(
+                        "standby is spent while connected",
+                        Rule.STANDBY_IS_SPENT_ONLY_IN_CUT,
+                        StockBugs::spendStandbyWhileConnected),
+                createBug("a flap renews the standby part at the hub", Rule.SLICES_ARE_WITHIN_LIMIT, editor -> {
+                    JsonNode item = editor.findLastEvent(
+                                    Kind.HUB_BALANCE_READ, read -> isOfClass(read.response(), "LOCATED"))
+                            .response();
+                    ((ObjectNode) item)
+                            .put("held", BalanceChecks.getNetBalance(item) + Json.getLong(item, "oversell_limit") + 1);
+                }),
+                createBug(
+                        "a flap renews the standby part at the store",
+                        Rule.OVERSELL_IS_WITHIN_LIMIT,
+                        StockBugs::spendStandbyInTwoCuts),
+                createBug("a count is applied to the balance twice", Rule.STOCK_RECORDS_SUM_TO_BALANCE, editor -> {
+                    JsonNode adjustment = findAdjustment(editor, data -> isOfClass(data, "COUNTED"));
+                    long quantity = Json.getLong(adjustment, "quantity");
+                    ObjectNode item = editor.findHubEntry(
+                            "items", entry -> Key.parse(entry).equals(Key.parse(adjustment)));
+                    addToField(adjustment, "quantity", quantity);
+                    addToField(item, "on_hand", quantity);
+                    addToField(item, "unlocated", quantity);
+                }),
+                createBug("a repeated count resets a store's record", Rule.STOCK_RECORD_MATCHES_HISTORY, editor -> {
+                    Event state = editor.findLastEvent(Kind.FINAL_STORE_STATE);
+                    JsonNode line = editor.findOperation(count ->
+                                    count.isIn("counts") && count.identity().store() == state.store())
+                            .getBody()
+                            .at("/lines/0");
+                    Stream.of("stock", "hub_stock")
+                            .forEach(field -> ((ObjectNode) state.response().get(field))
+                                    .set(Json.getText(line, "sku"), line.get("quantity")));
+                }),
+                createBug(
+                        "a store serves an old record",
+                        Rule.STOCK_RECORD_MATCHES_HISTORY,
+                        editor -> addToField(
+                                editor.findLastEvent(Kind.SLICE_READ, read -> isOfClass(read.response(), "LOCATED"))
+                                        .response(),
+                                "stock",
+                                100)),
+                createBug(
+                        "the hubs have another record than the store",
+                        Rule.STOCK_RECORD_MATCHES_HISTORY,
+                        editor -> ((ObjectNode) editor.findLastEvent(Kind.FINAL_STORE_STATE)
+                                        .response())
+                                .putObject("hub_stock")),
+                createBug(
+                        "a cancelled find takes a connected chain below zero",
+                        Rule.CANCELLED_FIND_IS_BACKED,
+                        StockBugs::sellOutBeforeCancellation),
+                createBug(
+                        "a find is cancelled at a store that had none",
+                        Rule.CANCELLED_FIND_IS_BACKED,
+                        editor -> editor.original
+                                .listAccepted("sales")
+                                .forEach(sale -> getResponse(sale).remove("found_lines"))),
+                createBug(
+                        "finds exceed the limit",
+                        Rule.FIND_IS_WITHIN_LIMIT,
+                        editor -> ((ObjectNode) editor.original.getSetup().get("settings")).put("found_limit", 1L)),
+                createBug(
+                        "a sale without goods in hand finds units",
+                        Rule.FIND_IS_WITHIN_LIMIT,
+                        editor -> ((ObjectNode) editor.findOperation(sale -> !getResponse(sale)
+                                                .path("found_lines")
+                                                .isEmpty())
+                                        .getBody())
+                                .remove("goods_in_hand")),
+                createBug(
+                        "a find that stays is not listed",
+                        Rule.FIND_IS_LISTED_FOR_RECOUNT,
+                        editor -> editor.getHubList("recounts").removeAll()),
+                createBug(
+                        "a pending line is never booked",
+                        Rule.PENDING_LINE_IS_BOOKED_ONCE,
+                        editor -> editor.getHubList("operations").removeIf(StockBugs::isBookedPendingLine)),
+                createBug(
+                        "a pending line is booked twice",
+                        Rule.PENDING_LINE_IS_BOOKED_ONCE,
+                        editor -> editor.getHubList("operations")
+                                .add(editor.findHubEntry("operations", StockBugs::isBookedPendingLine))),
+                createBug(
+                        "a partitioned store reports a borrow timeout",
+                        Rule.SHORTAGE_CAUSE_IS_CORRECT,
+                        editor -> getResponse(findShortage(editor, "insufficient_funds", "partitioned"))
+                                .put("cause", "borrow_timeout")),
+                createBug(
+                        "a plentiful item is reported as exhausted",
+                        Rule.SHORTAGE_CAUSE_IS_CORRECT,
+                        editor -> ((ObjectNode) getResponse(findShortage(editor, "insufficient_stock", "exhausted"))
+                                        .at("/short_lines/0"))
+                                .set("sku", findItem(editor, "PLENTIFUL").get("sku"))),
+                createBug(
+                        "a gift-card refund is lost",
+                        Rule.GIFT_CARD_BALANCE_MATCHES_HISTORY,
+                        editor -> findLocalReturn(editor)
+                                .putObject("gift_card")
+                                .put("code", editor.findAccepted("gift-cards").getCode())
+                                .put("amount", 1L)),
+                createBug(
+                        "a store refunds more points than the sale redeemed",
+                        Rule.SALE_IS_REVERSED_ONCE,
+                        editor -> findLocalReturn(editor).put("restore_points", 1_000L)));
+    }
+
+    private static Bug createBug(String name, Rule rule, Consumer<HistoryEditor> edit) {
+        return new Bug(GOLDEN_NAME, name, rule, edit);
+    }
+
+    private static void spendStandbyWhileConnected(HistoryEditor editor) {
+        Event cut = editor.findLastEvent(Kind.CUT);
+        Event read = editor.findLastEvent(
+                Kind.SLICE_READ,
+                event -> event.store() == cut.store()
+                        && cut.contains(event)
+                        && Json.getText(event.response(), "mode").equals("connected")
+                        && Json.getLong(event.response(), "slice") < Json.getLong(event.response(), "slice_if_cut"));
+        addSale(
+                editor,
+                read.endUs() + 1,
+                "connected",
+                Key.parse(read.request()),
+                Json.getLong(read.response(), "slice_if_cut"));
+    }
+
+    /** Sells the whole stock and the whole oversell limit in one cut, and the limit again in the next. */
+    private static void spendStandbyInTwoCuts(HistoryEditor editor) {
+        JsonNode item = findItem(editor, "LOCATED");
+        long limit = Json.getLong(item, "oversell_limit");
+        long timeUs = editor.findLastEvent(Kind.AUDIT).endUs();
+        addSale(editor, timeUs, "partitioned", Key.parse(item), BalanceChecks.getNetBalance(item) + limit);
+        addSale(editor, timeUs + 1, "partitioned", Key.parse(item), limit);
+    }
+
+    private static void sellOutBeforeCancellation(HistoryEditor editor) {
+        Key key = Key.parse(
+                findAdjustment(editor, data -> Json.getText(data, "reason").equals("found_cancelled")));
+        long supply = new Ledger(editor.original).sumDeltas(key, effect -> effect.delta() > 0);
+        addSale(editor, 1, "connected", key, supply);
+    }
+
+    /** Adds an accepted sale at the store of the last cut, with the position of that store's first sale. */
+    private static void addSale(HistoryEditor editor, long startUs, String mode, Key key, long quantity) {
+        int store = editor.findLastEvent(Kind.CUT).store();
+        Event sale = editor.addUnderNewIdentity(
+                editor.findOperation(operation -> operation.isAccepted()
+                        && operation.isIn("sales")
+                        && operation.identity().store() == store),
+                startUs);
+        addToField(sale.request(), "sequence", startUs);
+        ((ObjectNode) sale.request())
+                .putArray("lines")
+                .addObject()
+                .put("sku", key.name())
+                .put("quantity", quantity);
+        ((ObjectNode) sale.response()).put("mode", mode);
+    }
+
+    private static JsonNode findAdjustment(HistoryEditor editor, Predicate<JsonNode> condition) {
+        return editor.listFeedEntries("adjustment").stream()
+                .map(entry -> entry.get("data"))
+                .filter(condition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Operation findShortage(HistoryEditor editor, String code, String cause) {
+        return editor.findOperation(refusal -> refusal.getCode().equals(code)
+                && Json.getText(getResponse(refusal), "cause").equals(cause));
+    }
+
+    private static ObjectNode findLocalReturn(HistoryEditor editor) {
+        return (ObjectNode) editor.findOnlyReturn().getBody();
+    }
+
+    private static JsonNode findItem(HistoryEditor editor, String itemClass) {
+        return editor.findHubEntry("items", item -> isOfClass(item, itemClass));
+    }
+
+    private static boolean isOfClass(JsonNode item, String itemClass) {
+        return Json.getText(item, "sku").contains("-" + itemClass + "-");
+    }
+
+    private static boolean isBookedPendingLine(JsonNode row) {
+        return Identity.parse(row).till().equals(Identity.PENDING_DELIVERY_TILL);
+    }
+
+    private static ObjectNode getResponse(Operation operation) {
+        return (ObjectNode) operation.outcome().response();
+    }
+}
