@@ -20,6 +20,8 @@ baskets; 30 simulated stores; a day replayed in 60 s; the mean of seeds 101 to 1
 With exact records every refusal was false, and with wrong ones all but 0.1% of baskets. Single runs, with seed 101:
 
 - On real processes, with 8 stores and deliveries: 95.1% refused, 77.6% borrowed, and an even split refused 58.0%.
+- 1,800 simulated stores, with deliveries and wrong records: 97.6% refused, 86.0% borrowed, and an even split refused 66.6%.
+  At 26a4764, where slices follow the goods, 0.21% were refused and 1.07% borrowed.
 - The last row at 3,600 s a day: 83.5% refused. The speed of the replay changes that policy's result, so it is an option.
 
 ## The scenario's choices
