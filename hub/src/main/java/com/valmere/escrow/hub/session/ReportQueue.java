@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.routing.CommandSubmitter;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
@@ -57,6 +58,9 @@ final class ReportQueue {
     }
 
     void addReport(StoreLink link, ReceivedReport received) {
+        if (isRedundantHedge(link, received.report())) {
+            return;
+        }
         removeSupersededReports(link, received.report());
         int cost = CommandCosts.getCost(received.report());
         boolean mustWait = link.hasSubmittedBulkReport;
@@ -66,8 +70,14 @@ final class ReportQueue {
             return;
         }
         link.waitingReports.add(received);
+        link.lastSendTimeMs = received.report().getSendTimeMs();
         waitingCost += cost;
         processWaitingReports(link);
+    }
+
+    /** If the original is late because this shard is slow, its copies would only fill the store's queue. */
+    private static boolean isRedundantHedge(StoreLink link, Report report) {
+        return report.getIsHedge() && link.submittedReportCount > 0 && report.getSendTimeMs() <= link.lastSendTimeMs;
     }
 
     /** A store that gets no reply repeats its report, over the same range or a longer one. */
@@ -138,9 +148,12 @@ final class ReportQueue {
 
     /** Returns whether a till may be waiting for the merge of {@code report}. */
     private boolean isAwaited(StoreLink link, Report report) {
+        if (report.getIntentsCount() > 0) {
+            return true;
+        }
         return report.getBorrowsCount() > 0
-                || report.getIntentsCount() > 0
-                || (report.getIsUrgent() && link.isBorrowing(loop.getMonotonicTimeMs()));
+                ? !report.getBorrowsList().stream().allMatch(Borrow::getIsPrefetch)
+                : report.getIsUrgent() && link.isBorrowing(loop.getMonotonicTimeMs());
     }
 
     /** A deposed leader must not renew a lease. One read barrier rules that out for all renewals that preceded it. */

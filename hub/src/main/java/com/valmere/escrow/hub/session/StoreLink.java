@@ -19,6 +19,7 @@ final class StoreLink {
     final ArrayDeque<ReceivedReport> waitingReports = new ArrayDeque<>();
     int submittedReportCount;
     boolean hasSubmittedBulkReport;
+    long lastSendTimeMs;
 
     // Written by ReplySender.
     @Nullable

@@ -61,6 +61,28 @@ class SessionServiceTest {
     }
 
     @Test
+    void dropsAHedgeWhoseOriginalIsBeingCommitted() {
+        hubs.importProduct("milk", 0);
+        ScriptedStore.Session session = store.getSession("milk");
+        Report.Builder report = Report.newBuilder()
+                .setStore(1)
+                .setShard(session.shard)
+                .setEpoch(session.epoch)
+                .setSendTimeMs(-1);
+        report.addBorrowsBuilder()
+                .setKey(Keys.ofItem(0, session.shard, SimulatedHubs.SHARD_COUNT))
+                .setQuantity(1);
+
+        store.send(report.build());
+        store.send(report.setIsHedge(true).build());
+        simulator.runFor(400);
+
+        assertThat(session.replies)
+                .filteredOn(reply -> reply.getRenewalTimeMs() == -1)
+                .hasSize(1);
+    }
+
+    @Test
     void expiresASilentStoreAndAllowsReclaimAfterTheDelay() {
         simulator.getNetwork().isolate(store.id::equals);
 
