@@ -12,6 +12,7 @@ import com.valmere.escrow.hub.routing.LeaderBalancer;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.routing.LedgerServer;
 import com.valmere.escrow.hub.routing.ShardLeaders;
+import com.valmere.escrow.hub.session.BalanceReads;
 import com.valmere.escrow.hub.session.Gateway;
 import com.valmere.escrow.hub.session.LinkChecks;
 import com.valmere.escrow.hub.session.SessionService;
@@ -45,7 +46,8 @@ public final class HubNode implements Node {
     private final LedgerRouter router;
     private final ArchiveService archive;
 
-    private HubNode(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
+    private HubNode(
+            NodeContext context, NodeContext gatewayContext, Replica.Factory replicaFactory, HubSettings settings) {
         this.context = context;
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
@@ -61,7 +63,8 @@ public final class HubNode implements Node {
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
         this.archive = ArchiveService.start(context, router, ledger);
 
-        Gateway.start(context, leaders, router);
+        gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
+        BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
         Outbox.start(context, ledger, replica, submitter, settings);
         // A handover during an external action would leave that in doubt.
@@ -77,7 +80,13 @@ public final class HubNode implements Node {
 
     /** Restores the shard from the disk, and starts every service. */
     public static HubNode start(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
-        return new HubNode(context, replicaFactory, settings);
+        return start(context, context, replicaFactory, settings);
+    }
+
+    /** The same, with the gateway on the event loop of {@code gatewayContext}, where the ledger's work cannot delay it. */
+    public static HubNode start(
+            NodeContext context, NodeContext gatewayContext, Replica.Factory replicaFactory, HubSettings settings) {
+        return new HubNode(context, gatewayContext, replicaFactory, settings);
     }
 
     @Override

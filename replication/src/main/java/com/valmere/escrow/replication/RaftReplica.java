@@ -48,7 +48,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final int[] maxFormatVersions = new int[NodeId.REPLICA_COUNT];
 
     private @Nullable Consensus consensus;
-    private @Nullable NodeId leader;
+    private volatile @Nullable NodeId leader;
     private volatile boolean isLeader;
     private volatile boolean isReady;
     private volatile boolean hasQuorum;

@@ -42,6 +42,7 @@ public interface Replica<R> {
     /** Returns whether this node leads, and has applied every command of earlier terms. Thread-safe. */
     boolean isLeader();
 
+    /** Returns the node that accepts commands, if this node knows one. Thread-safe. */
     @Nullable
     NodeId getLeader();
 

@@ -50,14 +50,27 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     public NettyEventLoop(int maxBackgroundThreadCount, int ioThreadCount, BiConsumer<String, Throwable> haltHandler) {
+        this("node-loop", maxBackgroundThreadCount, ioThreadCount, haltHandler);
+    }
+
+    private NettyEventLoop(
+            String threadName,
+            int maxBackgroundThreadCount,
+            int ioThreadCount,
+            BiConsumer<String, Throwable> haltHandler) {
         this.ioThreadCount = ioThreadCount;
-        this.group = Sockets.createGroup(1, "node-loop");
+        this.group = Sockets.createGroup(1, threadName);
         this.nettyLoop = group.next();
         this.sockets = new Sockets(group);
         // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
         this.backgroundPool =
                 new ForkJoinPool(maxBackgroundThreadCount, NettyEventLoop::createBackgroundThread, null, true);
         this.haltHandler = haltHandler;
+    }
+
+    /** Returns a loop for a node's peer connections, beside the one that runs its logic. */
+    public static NettyEventLoop createNetworkLoop(BiConsumer<String, Throwable> haltHandler) {
+        return new NettyEventLoop("node-network", 1, 0, haltHandler);
     }
 
     @Override

@@ -66,12 +66,17 @@ public final class NodeMain {
         byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
                 .giftCardSecret();
         NodeProcess process = new NodeProcess(config, NodeMain::halt);
-        process.start(context -> startNode(context, config, raftSettings, giftCardSecret));
+        process.start(context ->
+                startNode(context, process.createNetworkContext(context), config, raftSettings, giftCardSecret));
         return process;
     }
 
     private static Node startNode(
-            NodeContext context, NodeConfig config, RaftSettings raftSettings, byte[] giftCardSecret) {
+            NodeContext context,
+            NodeContext networkContext,
+            NodeConfig config,
+            RaftSettings raftSettings,
+            byte[] giftCardSecret) {
         RaftReplicaFactory replicaFactory = new RaftReplicaFactory(context, raftSettings);
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
@@ -79,6 +84,7 @@ public final class NodeMain {
             case HUB ->
                 HubNode.start(
                         context,
+                        networkContext,
                         replicaFactory,
                         new HubSettings(
                                 settings.initialStoreCount(),

@@ -11,6 +11,7 @@ import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;
 import com.valmere.escrow.transport.http.HttpLimits;
 import com.valmere.escrow.transport.http.HttpServer;
+import com.valmere.escrow.transport.peer.NetworkBridge;
 import com.valmere.escrow.transport.peer.PeerNetwork;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -34,6 +35,10 @@ final class NodeProcess implements AutoCloseable {
 
     private final NodeConfig config;
     private final NettyEventLoop loop;
+
+    /** Carries the peer connections. At a store it is {@link #loop}, because a commit there cannot afford two hand-offs. */
+    private final NettyEventLoop networkLoop;
+
     private final DataDirectoryLock lock;
     private final CredentialsFile credentials;
     private final PrometheusMetrics metrics = new PrometheusMetrics();
@@ -49,7 +54,8 @@ final class NodeProcess implements AutoCloseable {
         credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
         lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
         loop = new NettyEventLoop(isStore ? STORE_BACKGROUND_THREAD_COUNT : HUB_BACKGROUND_THREAD_COUNT, haltHandler);
-        network = new PeerNetwork(config.id(), loop, config.peers(), credentials::getAuthenticator, metrics);
+        networkLoop = isStore ? loop : NettyEventLoop.createNetworkLoop(haltHandler);
+        network = new PeerNetwork(config.id(), networkLoop, config.peers(), credentials::getAuthenticator, metrics);
         httpServer = new HttpServer(
                 loop, router, isStore ? HttpLimits.STORE : HttpLimits.HUB, credentials::getAuthenticator, metrics);
     }
@@ -58,7 +64,7 @@ final class NodeProcess implements AutoCloseable {
     void start(Function<NodeContext, Node> nodeFactory) throws IOException {
         boolean isTls = !config.httpListenAddress().isLoopback();
         List<Channel> listeners = List.of(
-                loop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
+                networkLoop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
                 loop.getSockets()
                         .bind(config.httpListenAddress(), channel -> httpServer.acceptConnection(channel, isTls)));
         NodeContext context = new NodeContext(
@@ -66,13 +72,26 @@ final class NodeProcess implements AutoCloseable {
                 config.settings().shardCount(),
                 config.settings().timeouts(),
                 loop,
-                network,
+                networkLoop == loop ? network : new NetworkBridge(network, networkLoop, loop),
                 LocalDisk.open(Path.of(config.dataDirectory()), loop::flushOutput),
                 new SecureRandom(),
                 metrics);
         CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context)), loop)
                 .join();
         listeners.forEach(listener -> listener.config().setAutoRead(true));
+    }
+
+    /** Returns {@code context} for the parts of a node that run beside its peer connections. */
+    NodeContext createNetworkContext(NodeContext context) {
+        return new NodeContext(
+                context.id(),
+                context.shardCount(),
+                context.timeouts(),
+                networkLoop,
+                network,
+                context.disk(),
+                context.random(),
+                metrics);
     }
 
     /** Reports not ready, hands leadership over and lets pending requests finish, all within a bounded time. */
@@ -100,6 +119,7 @@ final class NodeProcess implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        networkLoop.close();
         lock.close();
     }
 
@@ -108,7 +128,7 @@ final class NodeProcess implements AutoCloseable {
         SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown, metrics);
         CertificateEndpoint.register(router, loop, credentials);
         startedNode.registerRoutes(router);
-        credentials.watchFile(loop, network::closeRevokedConnections);
+        credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));
         if (startedNode instanceof StoreNode store) {
             sizeHeapByLoad(store);
         }

@@ -7,6 +7,8 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +25,18 @@ public final class ShardLeaders {
     private final NodeContext context;
     private final Replica<?> replica;
     private final LongSupplier ledgerIndex;
-    private final @Nullable Announcement[] announcementsByShard;
+    private final Map<Integer, Announcement> announcementsByShard = new ConcurrentHashMap<>();
 
     public ShardLeaders(NodeContext context, Replica<?> replica, LongSupplier ledgerIndex) {
         this.context = context;
         this.replica = replica;
         this.ledgerIndex = ledgerIndex;
-        this.announcementsByShard = new Announcement[context.shardCount() + 1];
         context.network().subscribe(Channel.SHARD_LEADER, this::handleAnnouncement);
         context.loop().scheduleRepeatedly(ANNOUNCEMENT_INTERVAL_MS, this::announceIfLeader);
         replica.addLeadershipListener(this::announceIfLeader);
     }
 
-    /** Returns null during an election, and while this node is cut off from the leader. */
+    /** Returns null during an election, and while this node is cut off from the leader. Thread-safe. */
     public @Nullable NodeId getLeader(int shard) {
         if (shard == context.id().group()) {
             return replica.getLeader();
@@ -45,7 +46,7 @@ public final class ShardLeaders {
     }
 
     private @Nullable Announcement getUnexpiredAnnouncement(int shard) {
-        Announcement announcement = announcementsByShard[shard];
+        Announcement announcement = announcementsByShard.get(shard);
         long nowMs = context.loop().getMonotonicTimeMs();
         return announcement != null && nowMs - announcement.receivedAtMs() < ANNOUNCEMENT_TTL_MS ? announcement : null;
     }
@@ -75,8 +76,9 @@ public final class ShardLeaders {
         }
         Announcement known = getUnexpiredAnnouncement(shard);
         if (known == null || announcedIndex >= known.ledgerIndex()) {
-            announcementsByShard[shard] =
-                    new Announcement(sender, announcedIndex, context.loop().getMonotonicTimeMs());
+            announcementsByShard.put(
+                    shard,
+                    new Announcement(sender, announcedIndex, context.loop().getMonotonicTimeMs()));
         }
     }
 }

@@ -4,31 +4,24 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.routing.CommandCosts;
-import com.valmere.escrow.hub.routing.ShardLeaders;
-import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.ReplyBatch;
 import com.valmere.escrow.hub.wire.ReportBatch;
 import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.RoutedReport;
 import com.valmere.escrow.protocol.KeySumsReader;
-import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.wire.BalanceRequest;
-import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.runtime.Rpc;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes a store's reports to the shard leaders, and their replies back. It keeps no state, and drops what it cannot
- * route: the store repeats a report that gets no reply. Confined to the node's event loop.
+ * route: the store repeats a report that gets no reply. Confined to the event loop of its context.
  */
 public final class Gateway {
     /** Unknown fields would take unbounded memory in the ledger, and their nesting could make a whole batch unreadable. */
@@ -37,8 +30,7 @@ public final class Gateway {
     private static final int MAX_BORROW_COUNT = 65_536;
 
     private final NodeContext context;
-    private final ShardLeaders leaders;
-    private final LedgerClient ledgerClient;
+    private final IntFunction<@Nullable NodeId> leaderOfShard;
     private final PeerBatcher smallReports;
     private final PeerBatcher bulkReports;
     private final PeerBatcher replies;
@@ -46,10 +38,9 @@ public final class Gateway {
     private final LongConsumer unroutableReportCounter;
     private final LongConsumer invalidReportCounter;
 
-    private Gateway(NodeContext context, ShardLeaders leaders, LedgerClient ledgerClient) {
+    private Gateway(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
         this.context = context;
-        this.leaders = leaders;
-        this.ledgerClient = ledgerClient;
+        this.leaderOfShard = leaderOfShard;
         this.smallReports = new PeerBatcher(context, Channel.SHARD_REPORT);
         this.bulkReports = new PeerBatcher(context, Channel.SHARD_BULK_REPORT);
         this.replies = new PeerBatcher(context, Channel.SESSION);
@@ -58,12 +49,10 @@ public final class Gateway {
         this.invalidReportCounter = createDropCounter(context, "invalid");
     }
 
-    public static void start(NodeContext context, ShardLeaders leaders, LedgerClient ledgerClient) {
-        Gateway gateway = new Gateway(context, leaders, ledgerClient);
+    public static void start(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
+        Gateway gateway = new Gateway(context, leaderOfShard);
         context.network().subscribe(Channel.SESSION, gateway::routeReports);
         context.network().subscribe(Channel.SHARD_REPLY, (_, payload) -> gateway.routeReplies(payload));
-        new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
-                .serve((_, request) -> gateway.readBalance(request.getKey()));
     }
 
     private static LongConsumer createDropCounter(NodeContext context, String reason) {
@@ -90,7 +79,7 @@ public final class Gateway {
     }
 
     private void routeReport(NodeId storeNode, Report report) {
-        NodeId leader = leaders.getLeader(report.getShard());
+        NodeId leader = leaderOfShard.apply(report.getShard());
         if (leader == null) {
             unroutableReportCounter.accept(1);
             return;
@@ -108,25 +97,5 @@ public final class Gateway {
             (reply.getIsBulk() ? bulkReplies : replies)
                     .send(NodeId.ofStore(reply.getStore(), reply.getReplica()), reply.getHubMessage());
         }
-    }
-
-    private CompletableFuture<BalanceResponse> readBalance(long key) {
-        if (Keys.isItem(key)) {
-            return CompletableFuture.completedFuture(BalanceResponse.getDefaultInstance());
-        }
-        LedgerQuery query = LedgerQuery.newBuilder().setGetBalance(key).build();
-        return ledgerClient
-                .query(Keys.getShard(key, context.shardCount()), query, false)
-                .thenApply(Gateway::toBalanceResponse);
-    }
-
-    private static BalanceResponse toBalanceResponse(QueryResult result) {
-        if (result.getBalancesCount() == 0 || result.getBalances(0).getIsParked()) {
-            return BalanceResponse.getDefaultInstance();
-        }
-        return BalanceResponse.newBuilder()
-                .setExists(true)
-                .setBalance(result.getBalances(0).getBalance())
-                .build();
     }
 }

@@ -40,6 +40,7 @@ final class Peer {
     private final List<Connection> connections = new ArrayList<>(2);
     private long connectTimeMs;
     private boolean isExpiryScheduled;
+    private volatile boolean isPublishedAsReachable;
 
     /** {@code address} is null for a peer that this node does not dial. */
     Peer(PeerNetwork network, NettyEventLoop loop, NodeId id, boolean isStoreLink, @Nullable Address address) {
@@ -89,7 +90,12 @@ final class Peer {
         return !connections.isEmpty() && connections.getLast() == connection;
     }
 
-    boolean isReachable() {
+    /** Thread-safe. */
+    boolean isPublishedAsReachable() {
+        return isPublishedAsReachable;
+    }
+
+    private boolean isReachable() {
         return !connections.isEmpty() && !connections.getLast().isStalled();
     }
 
@@ -141,6 +147,7 @@ final class Peer {
         closedConnections.forEach(closed -> closed.close("the connection in use closed"));
         regularQueue.rewind();
         bulkQueue.rewind();
+        isPublishedAsReachable = false;
         LOGGER.info("disconnected from {}", id);
         network.reportDisconnect(id);
         sendQueued();
@@ -148,6 +155,7 @@ final class Peer {
 
     void handleStall(Connection connection) {
         if (isSendingOn(connection)) {
+            isPublishedAsReachable = false;
             LOGGER.info("the connection to {} is stalled", id);
             if (dialer != null) {
                 dialer.dial();
@@ -158,6 +166,7 @@ final class Peer {
 
     void handleResume(Connection connection) {
         if (isSendingOn(connection)) {
+            isPublishedAsReachable = true;
             if (dialer != null) {
                 dialer.recordSuccess(connection.getChannel());
             }

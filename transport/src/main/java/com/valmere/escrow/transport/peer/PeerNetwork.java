@@ -14,11 +14,11 @@ import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -40,7 +40,7 @@ public final class PeerNetwork implements Network {
     private final NettyEventLoop loop;
     private final Map<NodeId, Address> addresses;
     private final Supplier<Authenticator> authenticator;
-    private final Map<NodeId, Peer> peers = new HashMap<>();
+    private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
     private final @Nullable Subscription[] subscriptions = new Subscription[256];
     private final List<Consumer<NodeId>> disconnectListeners = new ArrayList<>();
     private final SequencedSet<io.netty.channel.Channel> inboundHandshakes = new LinkedHashSet<>();
@@ -75,7 +75,9 @@ public final class PeerNetwork implements Network {
         metrics.registerGauge(
                 "escrow_peers_reachable",
                 "Peers with a working connection.",
-                () -> peers.values().stream().filter(Peer::isReachable).count());
+                () -> peers.values().stream()
+                        .filter(Peer::isPublishedAsReachable)
+                        .count());
     }
 
     /** Takes over a connection that the node's peer port accepted. */
@@ -158,17 +160,22 @@ public final class PeerNetwork implements Network {
             rejectMessage(sender, subscription.channel(), "it is out of scope");
             return;
         }
+        runHandler(subscription.handler(), sender, subscription.channel(), payload);
+    }
+
+    /** Thread-safe. */
+    void runHandler(MessageHandler handler, NodeId sender, Channel channel, ByteString payload) {
         try {
-            subscription.handler().handleMessage(sender, payload);
+            handler.handleMessage(sender, payload);
         } catch (InvalidProtocolBufferException e) {
-            rejectMessage(sender, subscription.channel(), e.toString());
+            rejectMessage(sender, channel, e.toString());
         } catch (RuntimeException | Error e) {
             if (e instanceof RuntimeException && sender.role() == NodeId.Role.STORE && self.role() == NodeId.Role.HUB) {
                 // One faulty or stolen store must not be able to halt the hubs.
                 rejectedMessages.accept(1);
-                LOGGER.error("the handler of {} failed on a message from {}", subscription.channel(), sender, e);
+                LOGGER.error("the handler of {} failed on a message from {}", channel, sender, e);
             } else {
-                loop.halt("the handler of " + subscription.channel() + " failed on a message from " + sender, e);
+                loop.halt("the handler of " + channel + " failed on a message from " + sender, e);
             }
         }
     }
@@ -228,7 +235,7 @@ public final class PeerNetwork implements Network {
     }
 
     /** Rate-limited, because a peer could otherwise fill the disk. The counters have the full numbers. */
-    private void logWarning(String message) {
+    private synchronized void logWarning(String message) {
         long nowMs = loop.getMonotonicTimeMs();
         if (nowMs >= nextWarningTimeMs) {
             nextWarningTimeMs = nowMs + WARNING_INTERVAL_MS;

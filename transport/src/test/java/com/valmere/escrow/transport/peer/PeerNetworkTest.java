@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -265,6 +266,31 @@ class PeerNetworkTest {
         hub.messages.clear();
 
         assertRejected(store, HUB, hub, hub);
+    }
+
+    @Test
+    void bridgedNodeThatIsBlockedDelaysOnlyItsOwnChannels() throws Exception {
+        TestNode hub = new TestNode(HUB);
+        TestNode store = new TestNode(STORE).addRoute(hub);
+        CompletableFuture<Void> unblocked = new CompletableFuture<>();
+        try (TestLoop node = new TestLoop()) {
+            NetworkBridge bridge = new NetworkBridge(hub.network, hub.testLoop.loop, node.loop);
+            bridge.subscribe(Channel.DIRECTORY, (sender, payload) -> {
+                assertThat(node.loop.isLoopThread()).isTrue();
+                bridge.send(sender, Channel.SESSION, payload);
+            });
+            node.loop.execute(unblocked::join);
+            try {
+                store.deliver(hub, Channel.SESSION, "dial");
+                store.send(HUB, Channel.DIRECTORY, "echo");
+                store.deliver(hub, Channel.ARCHIVE, "handled on the network's loop");
+                assertThat(store.messages).isEmpty();
+            } finally {
+                unblocked.complete(null);
+            }
+            waitUntil(
+                    () -> store.messages.contains(new Message(HUB, Channel.SESSION, ByteString.copyFromUtf8("echo"))));
+        }
     }
 
     @Test

@@ -1,0 +1,52 @@
+package com.valmere.escrow.transport.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InputQueueTest {
+    private static final NodeId STORE = NodeId.ofStore(1, 1);
+
+    private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
+    private final InputQueue queue = new InputQueue(loopTasks::add);
+    private final List<String> deliveries = new ArrayList<>();
+
+    @Test
+    void regularMessagesOvertakeWaitingBulkMessages() {
+        List.of("block 1", "block 2", "block 3").forEach(name -> offerMessage(STORE, Channel.ARCHIVE, 1, name));
+        loopTasks.remove().run();
+        offerMessage(STORE, Channel.SESSION, 1, "report");
+        queue.addEvent(STORE, () -> deliveries.add("disconnect"));
+        runLoopTasks();
+
+        assertThat(deliveries).containsExactly("block 1", "report", "disconnect", "block 2", "block 3");
+    }
+
+    @Test
+    void senderThatFillsItsShareLosesOnlyItsOwnMessages() {
+        assertThat(offerMessage(STORE, Channel.SESSION, InputQueue.STORE_CAPACITY_BYTES, "large"))
+                .isTrue();
+        assertThat(offerMessage(STORE, Channel.SESSION, 1, "dropped")).isFalse();
+        offerMessage(NodeId.ofStore(2, 1), Channel.SESSION, 1, "other store");
+        runLoopTasks();
+        offerMessage(STORE, Channel.SESSION, 1, "later");
+        runLoopTasks();
+
+        assertThat(deliveries).containsExactly("large", "other store", "later");
+    }
+
+    private boolean offerMessage(NodeId sender, Channel channel, int sizeBytes, String name) {
+        return queue.offerMessage(sender, channel, sizeBytes, () -> deliveries.add(name));
+    }
+
+    private void runLoopTasks() {
+        while (!loopTasks.isEmpty()) {
+            loopTasks.remove().run();
+        }
+    }
+}
