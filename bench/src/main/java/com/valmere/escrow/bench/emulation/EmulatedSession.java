@@ -43,6 +43,7 @@ final class EmulatedSession {
     private long stagingTarget = NOT_STAGING;
     private long ledgerIndex;
     private boolean isDue;
+    private boolean hasUnreportedRelease;
 
     EmulatedSession(NodeContext context, int shard, Observations observations) {
         this.context = context;
@@ -92,6 +93,10 @@ final class EmulatedSession {
         }
     }
 
+    void markReleased() {
+        hasUnreportedRelease = true;
+    }
+
     void checkLease() {
         long ageMs = getTimeMs() - renewalTimeMs;
         if (isConnected()) {
@@ -122,7 +127,10 @@ final class EmulatedSession {
         sums.fillReport(report);
         isDue = isLive() && report.getEndPosition() < position;
         if (isLive() && !isDue) {
-            report.setIsPartial(false).addAllBorrows(unsentBorrows);
+            report.setIsPartial(false)
+                    .setIsUrgent(hasUnreportedRelease || !openBorrowByKey.isEmpty())
+                    .addAllBorrows(unsentBorrows);
+            hasUnreportedRelease = false;
             unsentBorrows.clear();
         }
         return report;

@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -23,13 +24,15 @@ final class EmulatedSlices {
     /** What a cut-off store lets an account redeem beyond its slice. The emulation does not decode allowances. */
     private static final long ROAMING_ALLOWANCE = 200;
 
+    private final SharedCatalog catalog;
     private final List<EmulatedSession> sessions;
-    private final Long2LongOpenHashMap exclusiveByKey = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap exclusiveDifferenceByKey = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap standbyByKey = new Long2LongOpenHashMap();
     private final LongSet soldOutKeys = new LongOpenHashSet();
     private boolean hasNewEvent;
 
-    EmulatedSlices(List<EmulatedSession> sessions) {
+    EmulatedSlices(SharedCatalog catalog, List<EmulatedSession> sessions) {
+        this.catalog = catalog;
         this.sessions = sessions;
     }
 
@@ -53,8 +56,9 @@ final class EmulatedSlices {
     }
 
     /** Returns whether {@code directive} caused an event, which takes a position. */
-    boolean applyDirective(Directive directive) {
+    boolean applyDirective(int shard, Directive directive) {
         hasNewEvent = false;
+        addInitialSlices(shard, directive.getCatalogPage());
         forEachKey(directive.getGrant(), this::addExclusive);
         forEachKey(directive.getStandbyGrant(), standbyByKey::addTo);
         forEachKey(directive.getPromotion(), (key, quantity) -> {
@@ -64,15 +68,29 @@ final class EmulatedSlices {
         });
         forEachKey(
                 directive.getDemotion(),
-                (key, limit) -> changeStandby(key, takeExclusive(key, exclusiveByKey.get(key) - limit)));
+                (key, limit) -> changeStandby(key, takeExclusive(key, getExclusive(key) - limit)));
         forEachKey(directive.getRecall(), this::releaseSurplus);
         soldOutKeys.addAll(directive.getSoldOut().getKeysList());
         directive.getLiftSoldOut().getKeysList().forEach(key -> soldOutKeys.remove(key.longValue()));
         return hasNewEvent;
     }
 
+    private void addInitialSlices(int shard, CatalogPage page) {
+        for (int i = 0; i < page.getSlicesCount(); i++) {
+            long key = Keys.ofItem(page.getFirstIndex() + i, shard, sessions.size());
+            catalog.recordInitialSlice(key, page.getSlices(i));
+            if (page.getSlices(i) != catalog.getCommonSlice(key)) {
+                exclusiveDifferenceByKey.addTo(key, page.getSlices(i) - catalog.getCommonSlice(key));
+            }
+        }
+    }
+
+    private long getExclusive(long key) {
+        return catalog.getCommonSlice(key) + exclusiveDifferenceByKey.get(key);
+    }
+
     private Coverage checkKey(Coverage coverage, long key, long quantity) {
-        long shortfall = quantity - exclusiveByKey.get(key);
+        long shortfall = quantity - getExclusive(key);
         if (shortfall <= 0 || coverage == Coverage.SHORT) {
             return coverage;
         }
@@ -107,7 +125,7 @@ final class EmulatedSlices {
     }
 
     private void releaseSurplus(long key, long limit) {
-        long surplus = exclusiveByKey.get(key) + standbyByKey.get(key) - limit;
+        long surplus = getExclusive(key) + standbyByKey.get(key) - limit;
         if (surplus > 0) {
             long standby = Math.min(surplus, standbyByKey.get(key));
             changeStandby(key, -standby);
@@ -117,16 +135,16 @@ final class EmulatedSlices {
     }
 
     private void addExclusive(long key, long quantity) {
-        exclusiveByKey.addTo(key, quantity);
+        exclusiveDifferenceByKey.addTo(key, quantity);
         soldOutKeys.remove(key);
         getSession(key).finishBorrow(key);
     }
 
     /** Deducts up to {@code maxQuantity}, and returns the quantity deducted. */
     private long takeExclusive(long key, long maxQuantity) {
-        long quantity = Math.clamp(maxQuantity, 0, exclusiveByKey.get(key));
+        long quantity = Math.clamp(maxQuantity, 0, getExclusive(key));
         if (quantity > 0) {
-            exclusiveByKey.addTo(key, -quantity);
+            exclusiveDifferenceByKey.addTo(key, -quantity);
         }
         return quantity;
     }

@@ -28,6 +28,8 @@ public final class EmulatedStore {
     /** Shorter than the report interval, so that most borrows need a report of their own. */
     private static final long SALE_INTERVAL_MS = 100;
 
+    private static final long CONNECT_INTERVAL_MS = 10_000;
+
     private final NodeContext context;
     private final Observations observations;
     private final List<EmulatedSession> sessions;
@@ -49,7 +51,7 @@ public final class EmulatedStore {
         this.sessions = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new EmulatedSession(context, shard, observations))
                 .toList();
-        this.slices = new EmulatedSlices(sessions);
+        this.slices = new EmulatedSlices(catalog, sessions);
         this.history = new EmulatedHistory(context);
         this.tills = new EmulatedTills(
                 context, traffic.createSource(store, 0), catalog, slices, observations, this::appendSale);
@@ -60,6 +62,7 @@ public final class EmulatedStore {
         context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
         context.network().addDisconnectListener(this::handleDisconnect);
         scheduleUnlessCut(SALE_INTERVAL_MS, this::sellDueBaskets);
+        scheduleUnlessCut(CONNECT_INTERVAL_MS, this::connectToAllHubs);
         scheduleUnlessCut(context.timeouts().reportIntervalMs(), () -> sendReports(true));
         scheduleUnlessCut(EmulatedHistory.ANNOUNCE_INTERVAL_MS, () -> history.announcePosition(gateway));
     }
@@ -142,6 +145,11 @@ public final class EmulatedStore {
                         }));
     }
 
+    /** Each hub sends copies of grants and recalls, but cannot dial a store. */
+    private void connectToAllHubs() {
+        gateway.getGroupMembers().forEach(node -> context.network().send(node, Channel.SESSION, ByteString.EMPTY));
+    }
+
     private void sellDueBaskets() {
         sessions.forEach(EmulatedSession::checkLease);
         if (tills.hasWaitingSales()) {
@@ -187,7 +195,8 @@ public final class EmulatedStore {
     }
 
     private void applyDirective(EmulatedSession session, Directive directive) {
-        if (slices.applyDirective(directive)) {
+        if (slices.applyDirective(session.getShard(), directive)) {
+            session.markReleased();
             history.skipPosition();
         }
         if (directive.hasGrant() || directive.hasPromotion()) {

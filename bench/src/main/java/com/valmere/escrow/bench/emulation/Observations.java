@@ -42,7 +42,7 @@ public record Observations(
 
     /** Passes each figure since the previous call to {@code consumer}. */
     public void drainFigures(ObjLongConsumer<String> consumer) {
-        if (acceptedSaleCount.sum() > 0) {
+        if (acceptedSaleCount.sum() + refusedSaleCount.sum() > 0) {
             consumer.accept("sales", acceptedSaleCount.sumThenReset());
             consumer.accept("refused_sales", refusedSaleCount.sumThenReset());
             consumer.accept("borrow_timeouts", timedOutSaleCount.sumThenReset());

@@ -10,18 +10,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
-/** Each product's key. One thread loads it after the import, before any store reads it. */
+/** What the stores' catalogs have in common. One thread loads the keys after the import, before any store sells. */
 final class SharedCatalog {
+    private static final long UNKNOWN_SLICE = -1;
+
     private final List<Product> products;
     private final int shardCount;
     private final long[] keyByProductIndex;
+    private final AtomicLongArray commonSliceByKey;
 
     SharedCatalog(List<Product> products, int shardCount) {
         this.products = products;
         this.shardCount = shardCount;
         this.keyByProductIndex = new long[products.size()];
+        this.commonSliceByKey = new AtomicLongArray(LongStream.generate(() -> UNKNOWN_SLICE)
+                .limit((long) products.size() * shardCount)
+                .toArray());
+    }
+
+    /** Returns the first initial slice of the item that any store received. A store keeps only its difference from it. */
+    long getCommonSlice(long key) {
+        return Keys.isItem(key) ? Math.max(0, commonSliceByKey.get((int) key)) : 0;
+    }
+
+    void recordInitialSlice(long itemKey, long quantity) {
+        commonSliceByKey.compareAndSet((int) itemKey, UNKNOWN_SLICE, quantity);
     }
 
     /** The hubs list each shard's items in the order of their creation, which defines their keys. */

@@ -188,6 +188,9 @@ final class HubRun {
                 .reduce(0L, Long::sum);
         long saleCount = drivers.sumAtBarrier(hub, traffic.members().accountCount(), ownSaleCount);
         figures.putCount("checked_operations", saleCount);
+        if (saleCount == 0) {
+            figures.getErrors().add("no sale was accepted");
+        }
         if (drivers.isFirst()) {
             AuditResult audit = chain.runAudit(false);
             audit.findings().forEach(figures.getErrors()::add);
