@@ -4,10 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.wire.ReplyBatch;
-import com.valmere.escrow.hub.wire.ReportBatch;
-import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.RoutedReport;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Report;
@@ -20,7 +17,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a store's reports to the shard leaders, and their replies back. It keeps no state, and drops what it cannot
+ * Routes a store's reports to the shard leaders, and their replies back. It keeps only batches, and drops what it cannot
  * route: the store repeats a report that gets no reply. Confined to the event loop of its context.
  */
 public final class Gateway {
@@ -31,20 +28,16 @@ public final class Gateway {
 
     private final NodeContext context;
     private final IntFunction<@Nullable NodeId> leaderOfShard;
-    private final PeerBatcher smallReports;
-    private final PeerBatcher bulkReports;
-    private final PeerBatcher replies;
-    private final PeerBatcher bulkReplies;
+    private final ReportBatcher reports;
+    private final ReplyBatcher replies;
     private final LongConsumer unroutableReportCounter;
     private final LongConsumer invalidReportCounter;
 
     private Gateway(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
         this.context = context;
         this.leaderOfShard = leaderOfShard;
-        this.smallReports = new PeerBatcher(context, Channel.SHARD_REPORT);
-        this.bulkReports = new PeerBatcher(context, Channel.SHARD_BULK_REPORT);
-        this.replies = new PeerBatcher(context, Channel.SESSION);
-        this.bulkReplies = new PeerBatcher(context, Channel.SESSION_BULK);
+        this.reports = new ReportBatcher(context);
+        this.replies = new ReplyBatcher(context);
         this.unroutableReportCounter = createDropCounter(context, "no_leader");
         this.invalidReportCounter = createDropCounter(context, "invalid");
     }
@@ -65,6 +58,7 @@ public final class Gateway {
     }
 
     private void routeReports(NodeId storeNode, ByteString payload) throws InvalidProtocolBufferException {
+        int routineReportCount = 0;
         for (Report report : PARSER.parseFrom(payload).getReportsList()) {
             boolean isKnownShard = report.getShard() >= 1 && report.getShard() <= context.shardCount();
             // The queues behind the gateway measure a report by its keys and actions.
@@ -72,9 +66,13 @@ public final class Gateway {
                     && report.getBorrowsCount() <= MAX_BORROW_COUNT;
             if (report.getStore() == storeNode.group() && isKnownShard && isBounded) {
                 routeReport(storeNode, report);
+                routineReportCount += ReportBatcher.isRoutine(report) ? 1 : 0;
             } else {
                 invalidReportCounter.accept(1);
             }
+        }
+        if (routineReportCount > 0) {
+            replies.expectAnswers(storeNode, routineReportCount);
         }
     }
 
@@ -84,18 +82,15 @@ public final class Gateway {
             unroutableReportCounter.accept(1);
             return;
         }
-        ReportBatch batch = ReportBatch.newBuilder()
-                .addReports(RoutedReport.newBuilder()
+        reports.sendReport(
+                leader,
+                RoutedReport.newBuilder()
                         .setReplica(storeNode.replica())
-                        .setReport(report))
-                .build();
-        (CommandCosts.isBulk(report) ? bulkReports : smallReports).send(leader, batch.toByteString());
+                        .setReport(report)
+                        .build());
     }
 
     private void routeReplies(ByteString payload) throws InvalidProtocolBufferException {
-        for (RoutedReply reply : ReplyBatch.parseFrom(payload).getRepliesList()) {
-            (reply.getIsBulk() ? bulkReplies : replies)
-                    .send(NodeId.ofStore(reply.getStore(), reply.getReplica()), reply.getHubMessage());
-        }
+        ReplyBatch.parseFrom(payload).getRepliesList().forEach(replies::sendReply);
     }
 }

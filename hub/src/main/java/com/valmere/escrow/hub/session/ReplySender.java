@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import java.util.ArrayDeque;
@@ -68,8 +69,12 @@ final class ReplySender {
             sendBulkReply(link, received.route(), reply.clone());
             reply.clearDirectives();
         }
+        boolean isDeferrable = ReportBatcher.isRoutine(received.report())
+                && link.sentMode == SessionMode.SESSION_MODE_CONNECTED
+                && (reply.getDirectivesCount() == 0
+                        || !link.isBorrowing(context.loop().getMonotonicTimeMs()));
         sendReply(
-                link, received.route(), reply.setRenewalTimeMs(received.report().getSendTimeMs()));
+                link, received.route(), reply.setRenewalTimeMs(received.report().getSendTimeMs()), isDeferrable);
         if (!carriesDirectives && getSendableBytes(link, session) > 0) {
             pushUpdate(link);
         }
@@ -151,7 +156,7 @@ final class ReplySender {
         if (isBulk(link, reply)) {
             sendBulkReply(link, route, reply);
         } else {
-            sendReply(link, route, reply);
+            sendReply(link, route, reply, false);
         }
     }
 
@@ -194,10 +199,11 @@ final class ReplySender {
         sendReply(
                 link,
                 route,
-                reply.setBulkMarker(link.window.createMarker(context.loop().getMonotonicTimeMs())));
+                reply.setBulkMarker(link.window.createMarker(context.loop().getMonotonicTimeMs())),
+                false);
     }
 
-    private void sendReply(StoreLink link, Route route, Reply.Builder reply) {
+    private void sendReply(StoreLink link, Route route, Reply.Builder reply, boolean isDeferrable) {
         ByteString message = HubMessage.newBuilder().addReplies(reply).build().toByteString();
         if (reply.getDirectivesCount() > 0) {
             long lastDirective =
@@ -217,6 +223,7 @@ final class ReplySender {
                 .setStore(link.store)
                 .setReplica(route.replica())
                 .setHubMessage(message)
+                .setIsDeferrable(isDeferrable)
                 .setIsBulk(reply.getBulkMarker() != 0);
         batcher.send(
                 route.gateway(),
