@@ -64,6 +64,11 @@ public final class ScriptedStore {
             reportSums(addSums);
         }
 
+        /** Adds a borrow to the next report. */
+        public void addBorrow(long key, long quantity) {
+            nextReport.addBorrows(Borrow.newBuilder().setKey(key).setQuantity(quantity));
+        }
+
         public void reportFields(Consumer<Report.Builder> setFields) {
             setFields.accept(nextReport);
             sendReport();

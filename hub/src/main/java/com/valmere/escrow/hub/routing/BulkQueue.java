@@ -4,22 +4,32 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.runtime.OverloadedException;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Bulk commands of one kind, of which a bounded cost is in the Raft log at a time. Confined to the event loop. */
 final class BulkQueue {
-    /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
-    private static final int MAX_IN_FLIGHT_COST = 128_000;
-
     /** Holds a full partial report from each of 300 stores. A key takes about 6 bytes. */
     private static final int MAX_QUEUED_COST = 10_000_000;
 
-    private record Entry(LedgerCommand command, int ownCost, int cost, CompletableFuture<CommandResult> result) {}
+    private record Entry(
+            LedgerCommand command,
+            int ownCost,
+            int cost,
+            Supplier<MergePriority> priority,
+            CompletableFuture<CommandResult> result) {}
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private final int maxInFlightCost;
     private int queuedCost;
     private int inFlightCost;
+
+    BulkQueue(int maxInFlightCost) {
+        this.maxInFlightCost = maxInFlightCost;
+    }
 
     boolean isEmpty() {
         return entries.isEmpty();
@@ -34,12 +44,13 @@ final class BulkQueue {
     }
 
     /** Queues a command that also merges {@code stagedCost} keys which the ledger already holds. */
-    CompletableFuture<CommandResult> addCommand(LedgerCommand command, int stagedCost) {
+    CompletableFuture<CommandResult> addCommand(
+            LedgerCommand command, int stagedCost, Supplier<MergePriority> priority) {
         int ownCost = CommandCosts.getCost(command);
         if (ownCost > MAX_QUEUED_COST - queuedCost) {
             return CompletableFuture.failedFuture(new OverloadedException("the shard's bulk queue is full"));
         }
-        Entry entry = new Entry(command, ownCost, ownCost + stagedCost, new CompletableFuture<>());
+        Entry entry = new Entry(command, ownCost, ownCost + stagedCost, priority, new CompletableFuture<>());
         entries.add(entry);
         queuedCost += ownCost;
         return entry.result();
@@ -47,9 +58,13 @@ final class BulkQueue {
 
     /** Passes to {@code log} the commands for which there is room. */
     void admitCommands(Function<LedgerCommand, CompletableFuture<CommandResult>> log) {
-        while (!entries.isEmpty()
-                && (inFlightCost == 0 || inFlightCost + entries.element().cost() <= MAX_IN_FLIGHT_COST)) {
-            Entry entry = entries.remove();
+        while (!entries.isEmpty()) {
+            Entry entry = Collections.min(
+                    entries, Comparator.comparing(waiting -> waiting.priority().get()));
+            if (inFlightCost > 0 && inFlightCost + entry.cost() > maxInFlightCost) {
+                return;
+            }
+            entries.removeIf(waiting -> waiting.result().equals(entry.result()));
             queuedCost -= entry.ownCost();
             inFlightCost += entry.cost();
             log.apply(entry.command()).whenComplete((result, failure) -> {

@@ -14,22 +14,31 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The only way into this node's Raft log. Small commands enter at once. Bulk commands enter only a bounded amount at a
  * time, so that the log never holds much ahead of a small command. Confined to the node's event loop.
  *
- * <p>Partial reports have their own queue, which pauses while other bulk commands wait. A storm's stores therefore wait
+ * <p>Imports and partial reports have their own queues, which pause while complete reports wait. A storm's stores therefore wait
  * while they are still partitioned, and not in recovery, where their leases run and their sales wait for borrows.
  */
 public final class CommandSubmitter {
+    /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
+    private static final int MAX_IN_FLIGHT_REPORT_COST = 128_000;
+
+    /** Admits 16,000 stock rows or 1,600 products in each round trip between the hubs. */
+    private static final int MAX_IN_FLIGHT_IMPORT_COST = 64_000;
+
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
     private final Ledger ledger;
     private final DoubleConsumer commitDurations;
     private final List<Runnable> commitListeners = new ArrayList<>();
-    private final BulkQueue mergingQueue = new BulkQueue();
-    private final BulkQueue stagingQueue = new BulkQueue();
+    private final BulkQueue mergingQueue = new BulkQueue(MAX_IN_FLIGHT_REPORT_COST);
+    private final BulkQueue stagingQueue = new BulkQueue(MAX_IN_FLIGHT_REPORT_COST);
+    private final BulkQueue importQueue = new BulkQueue(MAX_IN_FLIGHT_IMPORT_COST);
+    private final List<BulkQueue> bulkQueues = List.of(mergingQueue, stagingQueue, importQueue);
     private boolean isNotificationScheduled;
 
     public CommandSubmitter(NodeContext context, Replica<CommandResult> replica, Ledger ledger) {
@@ -42,7 +51,9 @@ public final class CommandSubmitter {
                 .registerGauge(
                         "escrow_hub_queued_bulk_keys",
                         "Bulk work that waits, in keys.",
-                        () -> mergingQueue.getQueuedCost() + stagingQueue.getQueuedCost());
+                        () -> bulkQueues.stream()
+                                .mapToInt(BulkQueue::getQueuedCost)
+                                .sum());
     }
 
     /** Adds a listener that runs once after each group of submitted commands has been applied. */
@@ -52,16 +63,16 @@ public final class CommandSubmitter {
 
     /** Fails with {@link UnavailableException} if this node does not lead, or if the bulk queue is full. */
     public CompletableFuture<CommandResult> submit(LedgerCommand command) {
-        return submit(command, 0);
+        return submit(command, 0, () -> MergePriority.NORMAL);
     }
 
-    /** Submits a command that also merges {@code stagedCost} keys which the ledger already holds. */
-    public CompletableFuture<CommandResult> submit(LedgerCommand command, int stagedCost) {
+    /** Submits a command that also merges {@code stagedCost} keys which the ledger already holds. Its priority may change while it waits. */
+    public CompletableFuture<CommandResult> submit(
+            LedgerCommand command, int stagedCost, Supplier<MergePriority> priority) {
         if (!CommandCosts.isBulk(CommandCosts.getCost(command) + stagedCost)) {
             return submitToLog(command);
         }
-        BulkQueue queue = command.getMergeReport().getIsPartial() ? stagingQueue : mergingQueue;
-        CompletableFuture<CommandResult> result = queue.addCommand(command, stagedCost);
+        CompletableFuture<CommandResult> result = selectQueue(command).addCommand(command, stagedCost, priority);
         result.whenComplete((_, _) -> loop.execute(this::admitBulkCommands));
         admitBulkCommands();
         return result;
@@ -73,7 +84,7 @@ public final class CommandSubmitter {
     }
 
     public boolean hasBulkCommands() {
-        return mergingQueue.hasCommandsInFlight() || stagingQueue.hasCommandsInFlight();
+        return bulkQueues.stream().anyMatch(BulkQueue::hasCommandsInFlight);
     }
 
     /** Returns the version of the next command. */
@@ -81,10 +92,18 @@ public final class CommandSubmitter {
         return FormatVersion.choose(ledger.getFormatVersion(), replica.getGroupFormatVersion());
     }
 
+    private BulkQueue selectQueue(LedgerCommand command) {
+        if (!command.hasMergeReport()) {
+            return importQueue;
+        }
+        return command.getMergeReport().getIsPartial() ? stagingQueue : mergingQueue;
+    }
+
     private void admitBulkCommands() {
         mergingQueue.admitCommands(this::submitToLog);
         if (mergingQueue.isEmpty()) {
             stagingQueue.admitCommands(this::submitToLog);
+            importQueue.admitCommands(this::submitToLog);
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.routing.MergePriority;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
@@ -115,6 +116,7 @@ final class ReportQueue {
                 ? 0
                 : requireNonNull(ledger.getSession(link.store)).getStagedEntryCount();
         boolean isBulk = CommandCosts.isBulk(CommandCosts.getCost(received.report()) + stagedCost);
+        boolean isLive = isBulk && link.acceptsDirectives(requireNonNull(ledger.getSession(link.store)));
         link.submittedReportCount++;
         link.hasSubmittedBulkReport = isBulk;
         Runnable releaseSlot = () -> {
@@ -129,7 +131,7 @@ final class ReportQueue {
         Futures.runAfter(
                 loop,
                 isBulk || isAwaited(link, received.report())
-                        ? submitter.submit(command, stagedCost)
+                        ? submitter.submit(command, stagedCost, () -> getPriority(link, isLive))
                         : submitter.submitDeferrable(command),
                 result -> {
                     if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
@@ -144,6 +146,13 @@ final class ReportQueue {
                     metrics.droppedReportCounter.accept(1);
                     releaseSlot.run();
                 });
+    }
+
+    private MergePriority getPriority(StoreLink link, boolean isLive) {
+        if (isLive) {
+            return MergePriority.LIVE_SESSION;
+        }
+        return link.isBorrowing(loop.getMonotonicTimeMs()) ? MergePriority.WAITING_SALE : MergePriority.NORMAL;
     }
 
     /** Returns whether a till may be waiting for the merge of {@code report}. */

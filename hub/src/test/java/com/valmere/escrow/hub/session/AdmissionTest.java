@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.Simulator;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,56 @@ class AdmissionTest {
         hubs.simulator.runUntil(first::isMerged);
 
         assertThat(sessions).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(sessions.size() / 2);
+    }
+
+    @Test
+    void connectedStoreAndThenAWaitingSaleOvertakeTheBacklogsOfAStorm() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 42);
+        List<ScriptedStore.Session> sessions = ScriptedStore.connectStores(hubs.simulator, 42).stream()
+                .map(store -> store.getSession(1))
+                .toList();
+        long[] accountKeys = createAccountKeys(1);
+        Consumer<KeySumsBuilder> addBacklog =
+                sums -> Arrays.stream(accountKeys).forEach(key -> sums.addCredited(key, 1));
+        ScriptedStore.Session connected = sessions.get(0);
+        ScriptedStore.Session borrowing = sessions.get(1);
+        List<ScriptedStore.Session> others = sessions.subList(2, sessions.size());
+        List<ScriptedStore.Session> recovering = sessions.subList(1, sessions.size());
+        recovering.forEach(session -> session.stageSums(addBacklog));
+        hubs.simulator.runUntil(() -> recovering.stream().allMatch(ScriptedStore.Session::isMerged));
+        Consumer<ScriptedStore.Session> beginEpoch = session -> {
+            session.epoch++;
+            session.reportSums(sums -> sums.addCredited(accountKeys[0], 1));
+        };
+
+        others.forEach(beginEpoch);
+        borrowing.addBorrow(accountKeys[0], 1);
+        beginEpoch.accept(borrowing);
+        connected.reportSums(sums -> Arrays.stream(accountKeys, 0, 2_000).forEach(key -> sums.addCredited(key, 1)));
+        hubs.simulator.runUntil(() -> connected.isMerged() && borrowing.isMerged());
+
+        assertThat(others).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(others.size() / 2);
+    }
+
+    @Test
+    void largeReportOvertakesAnImport() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 1);
+        ScriptedStore.Session session =
+                ScriptedStore.connectStores(hubs.simulator, 1).getFirst().getSession(1);
+        long[] accountKeys = createAccountKeys(1);
+        List<CompletableFuture<?>> imports = new ArrayList<>();
+        for (int first = 0; first < 80_000; first += 20_000) {
+            String rows = IntStream.range(first, first + 20_000)
+                    .mapToObj("{'sku':'item-%d','name':'','unit':'each','stock':1}"::formatted)
+                    .collect(Collectors.joining(","));
+            imports.add(hubs.sendAsync(hubs.getAnyNode(), "POST", "/v1/imports/products", "{'rows':[" + rows + "]}"));
+        }
+        hubs.simulator.runUntil(() -> session.catalogSize > 0);
+
+        session.reportSums(sums -> Arrays.stream(accountKeys, 0, 2_000).forEach(key -> sums.addCredited(key, 1)));
+        hubs.simulator.runUntil(session::isMerged);
+
+        assertThat(imports).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
