@@ -52,6 +52,11 @@ public record NodeId(Role role, int group, int replica) {
                 .toList();
     }
 
+    /** Returns the other two members of this node's group. */
+    public List<NodeId> getPeers() {
+        return getGroupMembers().stream().filter(member -> !equals(member)).toList();
+    }
+
     /** Returns false for the nodes of two different stores, which never talk to each other. */
     public boolean canCommunicateWith(NodeId other) {
         return role == Role.HUB || other.role == Role.HUB || group == other.group;

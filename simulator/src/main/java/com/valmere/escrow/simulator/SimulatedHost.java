@@ -1,5 +1,7 @@
 package com.valmere.escrow.simulator;
 
+import com.valmere.escrow.runtime.EventLoop;
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -85,6 +87,13 @@ public final class SimulatedHost {
         }
     }
 
+    /** Pauses the process for the first {@code pauseMs} of every {@code periodMs}, until the timer is cancelled. */
+    public EventLoop.Timer pauseRepeatedly(long pauseMs, long periodMs) {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        runPauseCycle(pauseMs, periodMs, isCancelled);
+        return () -> isCancelled.set(true);
+    }
+
     public void shiftWallClock(long offsetMs) {
         wallClockOffsetMs += offsetMs;
     }
@@ -158,6 +167,14 @@ public final class SimulatedHost {
 
     long getMaxBackgroundDelayUs() {
         return maxBackgroundDelayUs;
+    }
+
+    private void runPauseCycle(long pauseMs, long periodMs, AtomicBoolean isCancelled) {
+        if (!isCancelled.get()) {
+            pause();
+            simulator.schedule(pauseMs, this::resume);
+            simulator.schedule(periodMs, () -> runPauseCycle(pauseMs, periodMs, isCancelled));
+        }
     }
 
     private void stopProcess() {

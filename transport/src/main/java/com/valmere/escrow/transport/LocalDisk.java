@@ -1,5 +1,6 @@
 package com.valmere.escrow.transport;
 
+import java.time.Duration;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.UnreadableDataException;
@@ -24,11 +25,11 @@ public final class LocalDisk implements Disk {
     private static final FileTime PROBE_TIME = FileTime.fromMillis(0);
 
     private final Path directory;
-    private final Runnable beforeSync;
+    private final SyncWatchdog watchdog;
 
-    private LocalDisk(Path directory, Runnable beforeSync) {
+    private LocalDisk(Path directory, SyncWatchdog watchdog) {
         this.directory = directory;
-        this.beforeSync = beforeSync;
+        this.watchdog = watchdog;
     }
 
     public static LocalDisk open(Path directory) throws IOException {
@@ -47,7 +48,12 @@ public final class LocalDisk implements Disk {
             Files.createDirectories(directory);
             parentDisk.syncDirectory();
         }
-        return new LocalDisk(directory, beforeSync);
+        return new LocalDisk(directory, new SyncWatchdog(beforeSync));
+    }
+
+    /** Returns whether a sync in this directory or a subdirectory has been running for {@code age}. Thread-safe. */
+    public boolean hasSyncOlderThan(Duration age) {
+        return watchdog.hasSyncOlderThan(age);
     }
 
     @Override
@@ -55,7 +61,7 @@ public final class LocalDisk implements Disk {
         // The sync is unconditional: an earlier process may have died between creating the directory and syncing it.
         Path subdirectory = Files.createDirectories(directory.resolve(name));
         syncDirectory();
-        return new LocalDisk(subdirectory, beforeSync);
+        return new LocalDisk(subdirectory, watchdog);
     }
 
     @Override
@@ -91,9 +97,8 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
-        beforeSync.run();
         try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
+            watchdog.syncChannel(channel, true);
         }
     }
 
@@ -174,8 +179,7 @@ public final class LocalDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
-            beforeSync.run();
-            channel.force(false);
+            watchdog.syncChannel(channel, false);
         }
 
         @Override

@@ -1,5 +1,8 @@
 package com.valmere.escrow.transport;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -22,6 +25,24 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalDiskTest {
     @TempDir
     Path root;
+
+    @Test
+    void reportsASyncOfASubdirectoryOnlyWhileItRuns() throws IOException {
+        List<LocalDisk> disks = new ArrayList<>();
+        List<Boolean> observations = new ArrayList<>();
+        LocalDisk disk = LocalDisk.open(root, () -> disks.forEach(observed -> {
+            observations.add(observed.hasSyncOlderThan(Duration.ZERO));
+            observations.add(observed.hasSyncOlderThan(Duration.ofHours(1)));
+        }));
+
+        try (DiskFile file = disk.openDirectory("archive").openFile("journal")) {
+            disks.add(disk);
+            file.sync();
+        }
+
+        assertThat(observations).containsExactly(true, false);
+        assertThat(disk.hasSyncOlderThan(Duration.ZERO)).isFalse();
+    }
 
     @Test
     void readsBackALargeWriteAndFailsPastTheEnd() throws IOException {

@@ -44,6 +44,7 @@ public final class HistoryUploader {
     private final Supplier<NodeId> gateway;
     private final Predicate<HistoryEnd> continuesHistory;
     private final LongConsumer onArchived;
+    private final ArchiveStallDetector stallDetector;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final Long2ObjectLinkedOpenHashMap<CompletableFuture<Block>> blockByAfterPosition =
             new Long2ObjectLinkedOpenHashMap<>();
@@ -58,19 +59,22 @@ public final class HistoryUploader {
     /**
      * @param continuesHistory says whether the log continues the archive; after each start, nothing is uploaded until it does
      * @param onArchived gets, while started, each higher position that two hubs have fsynced
+     * @param onStall runs when the gateway has archived nothing for too long
      */
     public HistoryUploader(
             NodeContext context,
             HistorySource source,
             Supplier<NodeId> gateway,
             Predicate<HistoryEnd> continuesHistory,
-            LongConsumer onArchived) {
+            LongConsumer onArchived,
+ Runnable onStall) {
         this.context = context;
         this.source = source;
         this.blocks = new HistoryBlocks(context, source);
         this.gateway = gateway;
         this.continuesHistory = continuesHistory;
         this.onArchived = onArchived;
+this.stallDetector = new ArchiveStallDetector(onStall);
         this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
         rpc.serve(this::serveFetch);
     }
@@ -84,7 +88,8 @@ public final class HistoryUploader {
         if (announceTimer == null) {
             archivedPosition = 0;
             isVerified = false;
-            announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::announceIfDue);
+stallDetector.recordProgress();
+            announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::handleTick);
             verifyHistoryEnd();
         }
     }
@@ -98,19 +103,36 @@ public final class HistoryUploader {
     }
 
     /** Announces at once if the gateway has changed, as it does after a heal. The earlier one may no longer fetch. */
-    public void checkGateway() {
+    public void handleHubMessage() {
+        stallDetector.recordHubMessage();
         if (announceTimer != null && !gateway.get().equals(announcedGateway)) {
             announceIfDue();
         }
     }
 
+    private void handleTick() {
+        if (source.getLastPosition() > archivedPosition) {
+            stallDetector.recordWait(ANNOUNCE_INTERVAL_MS);
+        }
+        announceIfDue();
+    }
+
+    private CompletableFuture<ArchiveResponse> callGateway(ArchiveRequest request) {
+        NodeId currentGateway = gateway.get();
+        if (!currentGateway.equals(announcedGateway)) {
+            announcedGateway = currentGateway;
+            stallDetector.restartTimeout();
+        }
+        return rpc.call(currentGateway, request, ANNOUNCE_TIMEOUT_MS);
+    }
+
     private void verifyHistoryEnd() {
         EventLoop.Timer requestingTimer = announceTimer;
-        announcedGateway = gateway.get();
         ArchiveRequest request = ArchiveRequest.newBuilder()
                 .setGetHistoryEnd(context.id().group())
                 .build();
-        rpc.call(announcedGateway, request, ANNOUNCE_TIMEOUT_MS).thenAccept(response -> {
+        callGateway(request).thenAccept(response -> {
+stallDetector.recordProgress();
             if (!isVerified
                     && Objects.equals(announceTimer, requestingTimer)
                     && continuesHistory.test(response.getHistoryEnd())) {
@@ -134,8 +156,7 @@ public final class HistoryUploader {
         ArchiveRequest request =
                 ArchiveRequest.newBuilder().setAnnounceStore(lastPosition).build();
         // A lost announcement needs no handling: the next one replaces it.
-        announcedGateway = gateway.get();
-        rpc.call(announcedGateway, request, ANNOUNCE_TIMEOUT_MS)
+        callGateway(request)
                 .thenAccept(
                         response -> advanceArchivedPosition(Math.min(response.getArchivedPosition(), lastPosition)));
     }
@@ -143,6 +164,7 @@ public final class HistoryUploader {
     private void advanceArchivedPosition(long position) {
         if (announceTimer != null && position > archivedPosition) {
             archivedPosition = position;
+stallDetector.recordProgress();
             blockByAfterPosition.keySet().removeIf(afterPosition -> afterPosition < position);
             onArchived.accept(position);
         }
@@ -159,6 +181,7 @@ public final class HistoryUploader {
             return CompletableFuture.failedFuture(
                     new UnavailableException(context.id() + " serves no block after " + fetch.getAfterPosition()));
         }
+stallDetector.recordFetch(fetch);
         long startTimeMs = context.loop().getMonotonicTimeMs();
         return getBlock(fetch.getAfterPosition()).thenApply(block -> {
             Chunk chunk = block.createChunk(fetch, context.loop().getMonotonicTimeMs() - startTimeMs);

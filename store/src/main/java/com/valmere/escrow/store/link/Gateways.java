@@ -1,5 +1,10 @@
 package com.valmere.escrow.store.link;
 
+import org.slf4j.LoggerFactory;
+import com.valmere.escrow.runtime.Backoff;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -7,9 +12,14 @@ import java.util.BitSet;
 
 /**
  * Chooses the hub node to which the store talks: its home shard's node at its home hub or, while that one fails, at
- * another hub. The choice affects only latency, and replies count whichever gateway they come from.
+ * another hub. It stays away from a gateway that it has demoted, for longer each time. The choice affects only latency, and replies count whichever gateway they come from.
  */
 public final class Gateways {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Gateways.class);
+    private static final long MIN_DEMOTION_MS = 30_000;
+    private static final long MAX_DEMOTION_MS = 600_000;
+
+    private final List<Backoff> demotionsByHub;
     private final int homeShard;
     private final int homeHub;
     private final int shardCount;
@@ -19,6 +29,9 @@ public final class Gateways {
 
     public Gateways(NodeContext context, int homeHub) {
         this.homeShard = Keys.getHomeShard(context.id().group(), context.shardCount());
+        this.demotionsByHub = Stream.generate(() -> new Backoff(context.loop(), MIN_DEMOTION_MS, MAX_DEMOTION_MS))
+                .limit(NodeId.REPLICA_COUNT)
+                .toList();
         this.homeHub = homeHub;
         this.shardCount = context.shardCount();
         this.currentHub = homeHub;
@@ -31,12 +44,23 @@ public final class Gateways {
 
     public void handleDisconnect(NodeId peer) {
         if (peer.equals(getGateway())) {
-            switchHub(getNextHub(currentHub));
+            switchHub(getFallback().replica());
         }
     }
 
-    boolean isAtHome() {
-        return currentHub == homeHub;
+    /** Leaves the current gateway, which answers reports but does not archive the store's history. */
+    public void handleArchiveStall() {
+        demoteGateway(getFallback(), "does not archive the history");
+    }
+
+    void demoteGateway(NodeId successor, String reason) {
+        LOGGER.warn("switching to gateway {}, because {} {}", successor, getGateway(), reason);
+        demotionsByHub.get(currentHub - 1).startDelay();
+        switchHub(successor.replica());
+    }
+
+    boolean mayReturnHome() {
+        return currentHub != homeHub && !isDemoted(homeHub);
     }
 
     /** Returns the home gateway. The store returns to it once it answers this round of probes for every shard. */
@@ -59,12 +83,22 @@ public final class Gateways {
         if (hub == currentHub) {
             return;
         }
-        if (hub == homeHub) {
+        if (hub == homeHub && mayReturnHome()) {
             shardsAnsweredAtHome.set(shard);
         }
         if (wasSilent || (hub == homeHub && shardsAnsweredAtHome.cardinality() == shardCount)) {
             switchHub(hub);
         }
+    }
+
+    private NodeId getFallback() {
+        int nextHub = getNextHub(currentHub);
+        int otherHub = getNextHub(nextHub);
+        return NodeId.ofHub(isDemoted(nextHub) && !isDemoted(otherHub) ? otherHub : nextHub, homeShard);
+    }
+
+    private boolean isDemoted(int hub) {
+        return !demotionsByHub.get(hub - 1).hasElapsed();
     }
 
     private void switchHub(int hub) {

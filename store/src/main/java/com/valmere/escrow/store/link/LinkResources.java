@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.google.protobuf.Empty;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.Rpc;
@@ -12,4 +13,4 @@ public record LinkResources(
         Gateways gateways,
         Leases leases,
         AllowanceDirectory directory,
-        Rpc<BalanceRequest, BalanceResponse> balanceRpc) {}
+        Rpc<BalanceRequest, BalanceResponse> balanceRpc, Rpc<Empty, Empty> uplinkRpc) {}

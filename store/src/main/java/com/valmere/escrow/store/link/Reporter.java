@@ -58,6 +58,7 @@ final class Reporter {
     private final AllowanceDirectory directory;
     private final Borrows borrows;
     private final ReportHedger hedger;
+private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
     private final List<Stream> streams;
     private final long initialPosition;
@@ -74,6 +75,7 @@ final class Reporter {
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
         this.hedger = new ReportHedger(context, committer, gateways);
+this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
         this.initialPosition = state.getLog().getPosition();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
@@ -111,6 +113,7 @@ final class Reporter {
         long nowMs = context.loop().getMonotonicTimeMs();
         for (Stream stream : streams) {
             stream.isDue |= state.getSession(stream.shard).isLive();
+checkAnswerDelay(stream);
         }
         flushReports(true);
         long recentTimeMs = nowMs - context.timeouts().reportIntervalMs() / 2;
@@ -123,7 +126,7 @@ final class Reporter {
                 streams.stream().filter(stream -> isSilent(stream.shard)).toList();
         if (!silent.isEmpty()) {
             sendProbes(gateways.selectAlternative(), silent);
-        } else if (!gateways.isAtHome() && tickCount % TICKS_PER_HOME_PROBE == 0) {
+        } else if (gateways.mayReturnHome() && tickCount % TICKS_PER_HOME_PROBE == 0) {
             sendProbes(gateways.beginHomeProbe(), streams);
         }
         if (state.getMode() == Mode.CONNECTED) {
@@ -134,6 +137,7 @@ final class Reporter {
 
     Acknowledgement handleReply(NodeId gateway, Reply reply) {
         Stream stream = streams.get(reply.getShard() - 1);
+checkAnswerDelay(stream);
         boolean wasSilent = isSilent(stream.shard);
         // A new gateway restarts the upload of the history, so the store returns home only after its recovery.
         if (reply.hasRenewalTimeMs() && (wasSilent || state.getMode() == Mode.CONNECTED)) {
@@ -156,6 +160,14 @@ final class Reporter {
             scheduleFlush();
         }
         return acknowledgement;
+    }
+
+    /** A new gateway would restart the upload of a recovering store's history, so only a connected store checks. */
+    private void checkAnswerDelay(Stream stream) {
+        if (stream.window.isSilent(context.loop().getMonotonicTimeMs(), SlowGatewayDetector.LATE_ANSWER_MS, 0)
+                && state.getMode() == Mode.CONNECTED) {
+            slowGatewayDetector.handleLateAnswer();
+        }
     }
 
     /** A gateway whose answers are late but keep arriving is not silent: the others share the store's slow link. */

@@ -35,14 +35,12 @@ public final class UplinkMonitor {
     /** Identifies the current sequence of checks. The results of an earlier one are ignored. */
     private long sequenceNumber;
 
-    public UplinkMonitor(NodeContext context, Replica<?> replica, Gateways gateways) {
+    public UplinkMonitor(NodeContext context, Replica<?> replica, LinkResources resources) {
         this.context = context;
         this.replica = replica;
-        this.rpc = new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser());
-        this.gateways = gateways.getGateway().getGroupMembers();
-        this.peers = context.id().getGroupMembers().stream()
-                .filter(member -> !member.equals(context.id()))
-                .toList();
+        this.rpc = resources.uplinkRpc();
+        this.gateways = resources.gateways().getGateway().getGroupMembers();
+        this.peers = context.id().getPeers();
     }
 
     public void start() {

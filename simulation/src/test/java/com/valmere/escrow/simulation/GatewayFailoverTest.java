@@ -1,0 +1,85 @@
+package com.valmere.escrow.simulation;
+
+import java.util.List;
+import com.valmere.escrow.protocol.Keys;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import com.valmere.escrow.runtime.EventLoop;
+import tools.jackson.databind.JsonNode;
+import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.runtime.wire.RpcEnvelope;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import com.valmere.escrow.simulation.ApiClient.Request;
+/** Which gateway store 1 uses while its home gateway still answers, but is faulty. */
+class GatewayFailoverTest extends ChainFixture {
+    private static final NodeId HOME_GATEWAY = NodeId.ofHub(1, Keys.getHomeShard(1, SHARD_COUNT));
+
+    /** The successive recipients of the store's archive messages. */
+    private final List<NodeId> gateways = new ArrayList<>(List.of(HOME_GATEWAY));
+
+    @BeforeEach
+    void recordGateways() {
+        simulator.getNetwork().addFilter((sender, recipient, channel, payload) -> {
+            if (isStore(sender, 1)
+                    && channel == Channel.ARCHIVE
+                    && !recipient.equals(gateways.getLast())
+                    && assertDoesNotThrow(() -> RpcEnvelope.parseFrom(payload)).hasRequest()) {
+                gateways.add(recipient);
+            }
+            return true;
+        });
+    }
+
+    @Test
+    void salesReachTheOtherHubsWhileTheGatewaysArchiveHangs() {
+        SimulatedHost host = simulator.getHost(HOME_GATEWAY);
+        // The archive writes in background tasks, and the event loop continues.
+        host.setMaxBackgroundDelayMs(Duration.ofDays(1).toMillis());
+
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        for (NodeId hub : HOME_GATEWAY.getPeers()) {
+            Request read = Request.ofGet(List.of(hub), "/v1/stores/1/operations/t/" + lastSequence);
+            assertThat(client.awaitAnswer(read).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void leavesAnOftenPausedGatewayAndReturnsAfterItsRecovery() {
+        JsonNode expectedEpoch = callHub("GET", "/v1/stores/1", null).required("epoch");
+        EventLoop.Timer pauses = simulator.getHost(HOME_GATEWAY).pauseRepeatedly(800, 900);
+
+        sellFor(10_000);
+        assertThat(gateways).hasSize(2);
+
+        pauses.cancel();
+        sellFor(40_000);
+        assertThat(gateways).hasSize(3).endsWith(HOME_GATEWAY);
+        assertThat(callHub("GET", "/v1/stores/1", null).required("epoch")).isEqualTo(expectedEpoch);
+    }
+
+    @Test
+    void keepsTheGatewayWhenTheStoresOwnLinkIsSlow() {
+        LinkConditions slowLink = LinkConditions.LOCAL.withRoundTripMs(300);
+        simulator.getNetwork().setConditions((sender, recipient) ->
+                sender.role() == recipient.role() ? SimulatedCluster.getDefaultConditions(sender, recipient) : slowLink);
+
+        sellFor(30_000);
+
+        assertThat(gateways).containsExactly(HOME_GATEWAY);
+    }
+
+    private void sellFor(long durationMs) {
+        for (long endTimeMs = simulator.getTimeMs() + durationMs; simulator.getTimeMs() < endTimeMs; ) {
+            sellItems(1, 1);
+            simulator.runFor(500);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package com.valmere.escrow.store.history;
+
+import com.valmere.escrow.protocol.wire.Fetch;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+/**
+ * Detects a gateway that answers reports but archives nothing, as with a hung or full disk. Time counts only while the hubs
+ * answer, so a cut is no stall. The timeout doubles with each stall, because in a storm every gateway has a queue of stores.
+ */
+final class ArchiveStallDetector {
+    private static final long MIN_TIMEOUT_MS = 10_000;
+    private static final long MAX_TIMEOUT_MS = 80_000;
+    private static final Comparator<Fetch> FETCH_ORDER =
+            Comparator.comparingLong(Fetch::getAfterPosition).thenComparingInt(Fetch::getOffset);
+
+    private final Runnable onStall;
+    private @Nullable Fetch furthestFetch;
+    private long timeoutMs = MIN_TIMEOUT_MS;
+    private long stalledMs;
+    private boolean hasHubMessage;
+
+    ArchiveStallDetector(Runnable onStall) {
+        this.onStall = onStall;
+    }
+
+    void recordHubMessage() {
+        hasHubMessage = true;
+    }
+
+    /** A repeated fetch is no progress: a gateway that cannot write fetches the same block indefinitely. */
+    void recordFetch(Fetch fetch) {
+        if (furthestFetch == null || FETCH_ORDER.compare(fetch, furthestFetch) > 0) {
+            furthestFetch = fetch;
+            stalledMs = 0;
+        }
+    }
+
+    void recordProgress() {
+        timeoutMs = MIN_TIMEOUT_MS;
+        restartTimeout();
+    }
+
+    void restartTimeout() {
+        furthestFetch = null;
+        stalledMs = 0;
+    }
+
+    /** Records that the store has waited for the archive for another {@code durationMs}. */
+    void recordWait(long durationMs) {
+        stalledMs += hasHubMessage ? durationMs : 0;
+        hasHubMessage = false;
+        if (stalledMs >= timeoutMs) {
+            timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
+            restartTimeout();
+            onStall.run();
+        }
+    }
+}

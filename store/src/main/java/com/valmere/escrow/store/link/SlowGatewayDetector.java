@@ -1,0 +1,55 @@
+package com.valmere.escrow.store.link;
+
+import com.valmere.escrow.runtime.LatencyComparison;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.Backoff;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeId;
+import com.google.protobuf.Empty;
+/**
+ * After a late report, compares the gateway with the other two, and demotes it if one of them is consistently faster. A
+ * probe is a read barrier, so it covers the gateway's process, its disk and its links to the store and to the other hubs.
+ * Confined to the event loop.
+ */
+final class SlowGatewayDetector {
+    /** About three times a healthy answer's time from a shard leader in another hub. */
+    static final long LATE_ANSWER_MS = 200;
+
+    private static final LatencyComparison COMPARISON = new LatencyComparison(8, 170, 75);
+    private static final int MIN_LATE_PROBE_COUNT = 5;
+    private static final long PROBE_TIMEOUT_MS = 400;
+    private static final long MIN_INTERVAL_MS = 2_000;
+    private static final long MAX_INTERVAL_MS = 8_000;
+
+    private final EventLoop loop;
+    private final Gateways gateways;
+    private final Rpc<Empty, Empty> rpc;
+    private final Backoff comparisonBackoff;
+
+    SlowGatewayDetector(EventLoop loop, LinkResources resources) {
+        this.loop = loop;
+        this.gateways = resources.gateways();
+        this.rpc = resources.uplinkRpc();
+        this.comparisonBackoff = new Backoff(loop, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+    }
+
+    void handleLateAnswer() {
+        if (comparisonBackoff.hasElapsed()) {
+            comparisonBackoff.startDelay();
+            NodeId suspect = gateways.getGateway();
+            suspect.getPeers().forEach(reference -> compareGateways(suspect, reference));
+        }
+    }
+
+    private void compareGateways(NodeId suspect, NodeId reference) {
+        COMPARISON
+                .compareNodes(loop, suspect, reference, node -> rpc.call(node, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS))
+                .thenAccept(lateProbes -> {
+                    if (lateProbes.suspect().cardinality() >= MIN_LATE_PROBE_COUNT
+                            && lateProbes.reference().isEmpty()
+                            && suspect.equals(gateways.getGateway())) {
+                        gateways.demoteGateway(reference, "is slow");
+                    }
+                });
+    }
+}
