@@ -1465,7 +1465,7 @@ paths:
       security: []
       responses:
         '200': {description: The node is ready.}
-        '503': {description: The node is catching up or has no quorum.}
+        '503': {description: 'The node is catching up, has no quorum or makes no progress.'}
   /metrics:
     get:
       tags: [node]

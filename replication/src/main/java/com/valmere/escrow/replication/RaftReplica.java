@@ -9,7 +9,6 @@ import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.raft.Consensus;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.Channel;
-import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Metrics;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -42,6 +41,8 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final StateKeeper<R> state;
     private final ReadBarriers readBarriers;
     private final LeadershipTransfer transfer;
+    private final SlowLeaderDetector slowLeaderDetector;
+    private final ProgressMonitor progressMonitor;
     private final DoubleConsumer syncDurations;
     private final List<Runnable> leadershipListeners = new ArrayList<>();
     /** The highest command format version of each member, in replica order; 0 if it has reported none. */
@@ -51,8 +52,6 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private volatile @Nullable NodeId leader;
     private volatile boolean isLeader;
     private volatile boolean isReady;
-    private volatile boolean hasQuorum;
-    private EventLoop.@Nullable Timer quorumTimer;
     private boolean isProposalScheduled;
 
     RaftReplica(NodeContext context, RaftSettings settings, StateMachine<R> stateMachine) throws IOException {
@@ -67,6 +66,8 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         readBarriers =
                 new ReadBarriers(context, settings, () -> mayCampaign() ? consensus : null, state::getAppliedIndex);
         transfer = new LeadershipTransfer(context, settings, this::scheduleProposal);
+        slowLeaderDetector = new SlowLeaderDetector(context, settings, this, gate);
+        progressMonitor = new ProgressMonitor(context.loop(), settings);
         syncDurations = context.metrics()
                 .createDurationHistogram("escrow_raft_sync_seconds", "Duration of a write and fsync of the Raft log.");
     }
@@ -98,6 +99,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
             return CompletableFuture.failedFuture(new UnavailableException(context.id() + " is not the leader"));
         }
         scheduleProposal();
+        slowLeaderDetector.recordCommand(command.size());
         return commands.addCommand(command, isDeferrable);
     }
 
@@ -123,7 +125,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     @Override
     public boolean hasQuorum() {
-        return hasQuorum;
+        return progressMonitor.hasQuorum();
     }
 
     @Override
@@ -171,6 +173,16 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public boolean isDemoted() {
+        return slowLeaderDetector.isDemoted();
+    }
+
+    @Override
+    public void handleLeaderDelay(long delayMs) {
+        slowLeaderDetector.handleLeaderDelay(delayMs);
+    }
+
+    @Override
     public void handleProgress() throws IOException {
         proposeBatch();
         if (state.getAppliedIndex() < log.getCommitIndex()) {
@@ -178,6 +190,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
             context.network().flush();
         }
         state.applyCommittedEntries();
+        progressMonitor.recordCommitIndex(log.getCommitIndex(), consensus != null && consensus.isCurrent());
         gate.checkProgress();
         updateLeadership();
         readBarriers.releaseBarriers();
@@ -281,6 +294,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
             return;
         }
         if (consensus.isDiskSlow()) {
+            slowLeaderDetector.markDemoted();
             transfer.startForSlowDisk();
         }
         if (transfer.isRunning()) {
@@ -300,9 +314,12 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         if (isLeaderNow == isLeader && Objects.equals(leaderNow, leader)) {
             return;
         }
+        if (isLeader && !transfer.isRunning()) {
+            slowLeaderDetector.markDemoted();
+        }
         isLeader = isLeaderNow;
         leader = leaderNow;
-        updateQuorum();
+        progressMonitor.handleLeaderChange(leader != null);
         LOGGER.info("{} is in term {} with leader {}", context.id(), log.getTerm(), leader);
         UnavailableException failure = new UnavailableException("the leader of " + context.id() + " has changed");
         commands.failCommands(failure);
@@ -311,17 +328,6 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
             transfer.finish();
         }
         List.copyOf(leadershipListeners).forEach(Runnable::run);
-    }
-
-    private void updateQuorum() {
-        if (quorumTimer != null) {
-            quorumTimer.cancel();
-        }
-        if (leader == null) {
-            quorumTimer = context.loop().schedule(2 * settings.leaderTimeoutMs(), () -> hasQuorum = false);
-        } else {
-            hasQuorum = true;
-        }
     }
 
     private double countPreservedDirectories() {
@@ -339,6 +345,10 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
                 this::countPreservedDirectories);
         metrics.registerGauge("escrow_raft_leader", "1 if this node leads its group.", () -> isLeader ? 1 : 0);
         metrics.registerGauge("escrow_raft_ready", "1 if this node has caught up and may vote.", () -> isReady ? 1 : 0);
+        metrics.registerGauge(
+                "escrow_raft_demoted",
+                "1 from a loss of leadership by a fault until this node is healthy.",
+                () -> isDemoted() ? 1 : 0);
         metrics.registerGauge("escrow_raft_term", "The Raft term, which rises with each election.", log::getTerm);
         metrics.registerGauge("escrow_raft_applied_index", "The last applied entry.", state::getAppliedIndex);
         metrics.registerGauge("escrow_raft_snapshot_index", "The durable snapshot's entry.", state::getSnapshotIndex);

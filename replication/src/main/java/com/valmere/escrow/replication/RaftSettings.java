@@ -5,6 +5,9 @@ package com.valmere.escrow.replication;
  *
  * @param heartbeatIntervalMs the longest time for which a leader sends a follower nothing
  * @param leaderTimeoutMs how long a follower on an unloaded machine waits for its leader before it campaigns
+ * @param maxLeaderTimeoutMs the bound to which that timeout grows on an overloaded machine
+ * @param slowResponseMs a round trip this long, or a heartbeat this late, makes the followers measure their leader
+ * @param latencyMarginMs how much later than a follower's response the leader's may arrive in that measurement
  * @param isCommitBroadcast whether followers learn at once what they may commit, or with the next append or heartbeat
  * @param maxInFlightEntryCount the limit of uncommitted entries, and of the unanswered appends to a follower
  * @param maxBatchBytes the limit of an entry and of an append message, unless a single command is larger
@@ -16,6 +19,9 @@ package com.valmere.escrow.replication;
 public record RaftSettings(
         long heartbeatIntervalMs,
         long leaderTimeoutMs,
+        long maxLeaderTimeoutMs,
+        long slowResponseMs,
+long latencyMarginMs,
         boolean isCommitBroadcast,
         int maxInFlightEntryCount,
         int maxBatchBytes,
@@ -27,17 +33,19 @@ public record RaftSettings(
 
     /** For three nodes on one local network, and thousands of such groups. */
     public static final RaftSettings STORE =
-            new RaftSettings(75, 200, false, 4, 256 << 10, 4 << 20, 4 << 20, 32 << 20, 20_000);
+            new RaftSettings(75, 200, 1_000, 10, 8, false, 4, 256 << 10, 4 << 20, 4 << 20, 32 << 20, 20_000);
 
     /** For three nodes with wide-area round trips, whose commands may take hundreds of milliseconds. */
     public static final RaftSettings SHARD =
-            new RaftSettings(200, 1_000, true, 32, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
+            new RaftSettings(50, 300, 5_000, 60, 30, true, 32, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
 
     /** Returns these settings with a snapshot every {@code entryCount} entries, and log files small enough to match. */
     public RaftSettings withSnapshotInterval(int entryCount) {
         return new RaftSettings(
                 heartbeatIntervalMs,
                 leaderTimeoutMs,
+                maxLeaderTimeoutMs,
+                slowResponseMs,latencyMarginMs,
                 isCommitBroadcast,
                 maxInFlightEntryCount,
                 maxBatchBytes,
@@ -45,10 +53,5 @@ public record RaftSettings(
                 Math.clamp(entryCount * 64L, 1 << 10, segmentSizeBytes),
                 snapshotIntervalBytes,
                 entryCount);
-    }
-
-    /** Returns the bound to which the leader timeout grows on an overloaded machine. */
-    public long getMaxLeaderTimeoutMs() {
-        return 5 * leaderTimeoutMs;
     }
 }

@@ -41,7 +41,7 @@ final class ReadBarriers {
             Supplier<@Nullable Consensus> votingConsensus,
             LongSupplier appliedIndex) {
         this.context = context;
-        this.timeoutMs = Math.max(2_000, settings.getMaxLeaderTimeoutMs());
+        this.timeoutMs = Math.max(2_000, settings.maxLeaderTimeoutMs());
         this.votingConsensus = votingConsensus;
         this.appliedIndex = appliedIndex;
         this.rpc = new Rpc<>(context, Channel.READ_INDEX, ReadIndexRequest.parser(), ReadIndexResponse.parser());

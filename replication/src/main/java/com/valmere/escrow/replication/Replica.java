@@ -49,7 +49,10 @@ public interface Replica<R> {
     /** Returns whether this node has caught up and may vote. Thread-safe. */
     boolean isReady();
 
-    /** Returns false once this node has known no leader for longer than an election takes. Thread-safe. */
+    /**
+     * Returns false once this node has known no leader for longer than an election takes, or has lagged for some seconds
+     * without committing anything. Thread-safe.
+     */
     boolean hasQuorum();
 
     /**

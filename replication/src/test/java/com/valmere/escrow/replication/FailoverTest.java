@@ -63,10 +63,15 @@ class FailoverTest {
         Member leader = group.awaitLeader();
         List<Boolean> changes = recordLeadershipChanges(leader);
 
-        for (int i = 0; i < 10; i++) {
-            group.simulator.runFor(WARM_UP_TIME_MS + i * 20L);
+        for (int applyTimeMs = 150; applyTimeMs <= 750; applyTimeMs += 10) {
+            group.simulator.runFor(6 * WARM_UP_TIME_MS + applyTimeMs);
+            for (Member member : group.members) {
+                member.applyTimeMs = applyTimeMs;
+            }
+            group.commitCommands(1);
+            group.simulator.runFor(6 * WARM_UP_TIME_MS + applyTimeMs);
             leader.host.pause();
-            group.simulator.runFor(750);
+            group.simulator.runFor(240);
             leader.host.resume();
         }
 

@@ -33,6 +33,8 @@ final class TestGroup {
         /** 0 is not encoded, so the member's messages lack the field, like those of an earlier release. */
         int maxFormatVersion;
 
+        long applyTimeMs;
+
         Member(NodeId id) {
             host = simulator.getHost(id);
         }
@@ -52,8 +54,10 @@ final class TestGroup {
         void start() {
             NodeContext context = contextDecorator.apply(host.start());
             try {
-                stateMachine =
-                        new JournalStateMachine(context.disk(), maxFormatVersion, TestGroup.this::observeCommand);
+                stateMachine = new JournalStateMachine(context.disk(), maxFormatVersion, (position, id) -> {
+                    host.blockTask(applyTimeMs);
+                    observeCommand(position, id);
+                });
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -8,6 +8,8 @@ public enum Channel {
     READ_INDEX(2, Scope.GROUP, false),
     /** The status that a rejoining node asks of its peers, within a group. */
     REJOIN(30, Scope.GROUP, false),
+    /** A node's request that its peers compare its latency with each other's, within a group. */
+    PEER_LATENCY(120, Scope.GROUP, false),
     /** Snapshot files, within a group. */
     SNAPSHOT(3, Scope.GROUP, true),
     /** Till requests, from a store's follower to its leader. */

@@ -1,21 +1,23 @@
 package com.valmere.escrow.simulation;
 
-import java.util.List;
-import com.valmere.escrow.protocol.Keys;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import com.valmere.escrow.runtime.EventLoop;
-import tools.jackson.databind.JsonNode;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import com.valmere.escrow.simulator.LinkConditions;
-import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.runtime.Channel;
-import com.valmere.escrow.simulator.SimulatedHost;
-import com.valmere.escrow.runtime.wire.RpcEnvelope;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.wire.RpcEnvelope;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.LinkConditions;
+import com.valmere.escrow.simulator.SimulatedHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
 /** Which gateway store 1 uses while its home gateway still answers, but is faulty. */
 class GatewayFailoverTest extends ChainFixture {
     private static final NodeId HOME_GATEWAY = NodeId.ofHub(1, Keys.getHomeShard(1, SHARD_COUNT));
@@ -68,8 +70,11 @@ class GatewayFailoverTest extends ChainFixture {
     @Test
     void keepsTheGatewayWhenTheStoresOwnLinkIsSlow() {
         LinkConditions slowLink = LinkConditions.LOCAL.withRoundTripMs(300);
-        simulator.getNetwork().setConditions((sender, recipient) ->
-                sender.role() == recipient.role() ? SimulatedCluster.getDefaultConditions(sender, recipient) : slowLink);
+        simulator
+                .getNetwork()
+                .setConditions((sender, recipient) -> sender.role() == recipient.role()
+                        ? SimulatedCluster.getDefaultConditions(sender, recipient)
+                        : slowLink);
 
         sellFor(30_000);
 

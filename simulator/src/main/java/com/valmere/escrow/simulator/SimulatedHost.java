@@ -1,7 +1,6 @@
 package com.valmere.escrow.simulator;
 
 import com.valmere.escrow.runtime.EventLoop;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** One node's machine: a disk and a wall clock that outlive its processes, and at most one running process. */
@@ -94,6 +94,13 @@ public final class SimulatedHost {
         return () -> isCancelled.set(true);
     }
 
+    /** Makes the running task of the event loop last {@code durationMs} longer. */
+    public void blockTask(long durationMs) {
+        if (process != null) {
+            process.getLoop().blockTask(durationMs);
+        }
+    }
+
     public void shiftWallClock(long offsetMs) {
         wallClockOffsetMs += offsetMs;
     }
@@ -105,11 +112,7 @@ public final class SimulatedHost {
 
     /** Makes each fsync of the current disk block the task that calls it. The default is no time at all. */
     public void setSyncTimeMs(long syncTimeMs) {
-        disk.setSyncListener(() -> {
-            if (process != null) {
-                process.getLoop().blockTask(syncTimeMs);
-            }
-        });
+        disk.setSyncListener(() -> blockTask(syncTimeMs));
     }
 
     public SimulatedDisk getDisk() {

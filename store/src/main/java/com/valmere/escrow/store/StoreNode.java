@@ -1,7 +1,7 @@
 package com.valmere.escrow.store;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Mode;
@@ -78,14 +78,15 @@ public final class StoreNode implements Node {
                 new Leases(context.loop(), context.shardCount()),
                 new AllowanceDirectory(context),
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()),
- new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser()));
+                new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser()));
         this.uplinkMonitor = new UplinkMonitor(context, replica, linkResources);
         this.uploader = new HistoryUploader(
                 context,
                 new LogHistory(stateMachine),
                 linkResources.gateways()::getGateway,
                 end -> leader != null && leader.getLink().getCursorVerifier().verifyHistoryEnd(end),
-                this::handleArchived, linkResources.gateways()::handleArchiveStall);
+                this::handleArchived,
+                linkResources.gateways()::handleArchiveStall);
         this.statistics = new StatisticsPublisher(context, replica, stateMachine, linkResources.gateways()::getGateway);
         this.metrics = new StoreMetrics(context.metrics(), statistics.getBasketSample());
         this.preservedLogs = new PreservedLogs(context, settings.log());

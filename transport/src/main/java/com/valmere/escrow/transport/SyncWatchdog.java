@@ -1,10 +1,11 @@
 package com.valmere.escrow.transport;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.Map;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
 import java.util.concurrent.ConcurrentHashMap;
+
 /** Tracks the running syncs of a data directory, because a hung disk returns no error. Thread-safe. */
 final class SyncWatchdog {
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();

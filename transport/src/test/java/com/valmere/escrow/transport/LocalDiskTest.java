@@ -1,8 +1,5 @@
 package com.valmere.escrow.transport;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -17,7 +14,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,10 +30,12 @@ class LocalDiskTest {
     void reportsASyncOfASubdirectoryOnlyWhileItRuns() throws IOException {
         List<LocalDisk> disks = new ArrayList<>();
         List<Boolean> observations = new ArrayList<>();
-        LocalDisk disk = LocalDisk.open(root, () -> disks.forEach(observed -> {
-            observations.add(observed.hasSyncOlderThan(Duration.ZERO));
-            observations.add(observed.hasSyncOlderThan(Duration.ofHours(1)));
-        }));
+        LocalDisk disk = LocalDisk.open(
+                root,
+                () -> disks.forEach(observed -> {
+                    observations.add(observed.hasSyncOlderThan(Duration.ZERO));
+                    observations.add(observed.hasSyncOlderThan(Duration.ofHours(1)));
+                }));
 
         try (DiskFile file = disk.openDirectory("archive").openFile("journal")) {
             disks.add(disk);

@@ -1,6 +1,5 @@
 package com.valmere.escrow.cluster.node;
 
-import java.time.Duration;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
@@ -18,6 +17,7 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess implements AutoCloseable {
     private static final int STORE_BACKGROUND_THREAD_COUNT = 4;
     private static final int HUB_BACKGROUND_THREAD_COUNT = 16;
-private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
+    private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
     private static final long HANDOVER_TIMEOUT_MS = 3_000;
     private static final long DRAIN_TIMEOUT_MS = 2_000;
     private static final long DRAIN_POLL_INTERVAL_MS = 10;
@@ -69,13 +69,14 @@ private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
                 networkLoop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
                 loop.getSockets()
                         .bind(config.httpListenAddress(), channel -> httpServer.acceptConnection(channel, isTls)));
-LocalDisk disk = LocalDisk.open(Path.of(config.dataDirectory()), loop::flushOutput);
+        LocalDisk disk = LocalDisk.open(Path.of(config.dataDirectory()), loop::flushOutput);
         NodeContext context = new NodeContext(
                 config.id(),
                 config.settings().shardCount(),
                 config.settings().timeouts(),
                 loop,
                 networkLoop == loop ? network : new NetworkBridge(network, networkLoop, loop),
+                disk,
                 disk,
                 new SecureRandom(),
                 metrics);
@@ -128,7 +129,10 @@ LocalDisk disk = LocalDisk.open(Path.of(config.dataDirectory()), loop::flushOutp
 
     private void registerNode(Node startedNode, LocalDisk disk) {
         node = startedNode;
-        SystemEndpoints.register(router, () -> startedNode.isReady() && !isShuttingDown && !disk.hasSyncOlderThan(HUNG_SYNC_AGE), metrics);
+        SystemEndpoints.register(
+                router,
+                () -> startedNode.isReady() && !isShuttingDown && !disk.hasSyncOlderThan(HUNG_SYNC_AGE),
+                metrics);
         CertificateEndpoint.register(router, loop, credentials);
         startedNode.registerRoutes(router);
         credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));

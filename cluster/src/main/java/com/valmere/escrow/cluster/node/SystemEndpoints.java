@@ -31,7 +31,11 @@ final class SystemEndpoints {
                 Access.PUBLIC,
                 () -> isReady.getAsBoolean()
                         ? HttpResponse.ofJson(200, Map.of("status", "ready"))
-                        : new Problem(503, "not_ready", "the node is catching up, has no quorum, makes no progress or is shutting down").toResponse());
+                        : new Problem(
+                                        503,
+                                        "not_ready",
+                                        "the node is catching up, has no quorum, makes no progress or is shutting down")
+                                .toResponse());
         addGet(routes, "/openapi.yaml", Access.PUBLIC, () -> OpenApiFile.RESPONSE);
         addGet(
                 routes,

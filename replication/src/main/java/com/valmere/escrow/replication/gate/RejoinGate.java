@@ -108,6 +108,11 @@ public final class RejoinGate {
         return preservedDirectories;
     }
 
+    /** Sends a request that has no effect, and that a node of any release answers from its event loop. */
+    public CompletableFuture<?> pingPeer(NodeId peer) {
+        return rpc.call(peer, PeerStatusRequest.getDefaultInstance(), settings.leaderTimeoutMs());
+    }
+
     /** Ends this node's role as the source: a peer has caught up, so this disk is no longer the only one. */
     public void handleIntactPeer() throws IOException {
         if (isSource) {
@@ -215,7 +220,7 @@ public final class RejoinGate {
         PeerStatusRequest request = PeerStatusRequest.newBuilder()
                 .setRecordNumber(log.getRecordNumber())
                 .build();
-        rpc.call(peer, request, 2 * settings.getMaxLeaderTimeoutMs()).thenAccept(status -> {
+        rpc.call(peer, request, 2 * settings.maxLeaderTimeoutMs()).thenAccept(status -> {
             if (generation == pollingGeneration) {
                 IoTask.runOrHalt(context.loop(), () -> handleStatus(peer, status));
             }

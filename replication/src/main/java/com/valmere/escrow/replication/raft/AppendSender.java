@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,11 @@ final class AppendSender {
         final AppendWindow window;
         long nextHeartbeatTimeMs = Long.MIN_VALUE;
         long sentCommitIndex;
+
+        /** The sequence number of the append whose round trip is being timed. */
+        long timedSequence = AppendWindow.NO_SEQUENCE;
+
+        long timedSendTimeMs;
         long sentQuerySequence;
         RaftEnvelope lastResponse = RaftEnvelope.getDefaultInstance();
         long lastResponseTimeMs = Long.MIN_VALUE;
@@ -53,24 +59,28 @@ final class AppendSender {
     private final RaftNodeImpl node;
     private final LoopExecutor executor;
     private final BiConsumer<NodeId, RaftEnvelope.Builder> output;
+    private final LongConsumer delayListener;
     private List<Follower> followers = List.of();
     private @Nullable LeaderState leaderState;
     private EventLoop.@Nullable Timer heartbeatTimer;
     private long lastUnreadableIndex;
 
+    /** @param delayListener gets the duration of round trips, and the lateness of heartbeats, in ms */
     AppendSender(
             EventLoop loop,
             RaftSettings settings,
             RaftLog log,
             RaftNodeImpl node,
             LoopExecutor executor,
-            BiConsumer<NodeId, RaftEnvelope.Builder> output) {
+            BiConsumer<NodeId, RaftEnvelope.Builder> output,
+            LongConsumer delayListener) {
         this.loop = loop;
         this.settings = settings;
         this.log = log;
         this.node = node;
         this.executor = executor;
         this.output = output;
+        this.delayListener = delayListener;
     }
 
     /** Sends each follower what it lacks, as far as its window allows. Call it after every change of Raft's state. */
@@ -98,6 +108,11 @@ final class AppendSender {
         follower.lastResponse = response;
         follower.lastResponseTimeMs = loop.getMonotonicTimeMs();
         if (response.hasAppendAccepted()) {
+            if (follower.timedSequence != AppendWindow.NO_SEQUENCE
+                    && response.getAppendAccepted().getFlowSequence() >= follower.timedSequence) {
+                follower.timedSequence = AppendWindow.NO_SEQUENCE;
+                delayListener.accept(follower.lastResponseTimeMs - follower.timedSendTimeMs - response.getSyncTimeMs());
+            }
             follower.window.handleAcceptance(response.getAppendAccepted());
         } else if (follower.window.handleRejection(response.getAppendRejected())) {
             // A follower that has lost its disk matches less than it has acknowledged.
@@ -149,18 +164,16 @@ final class AppendSender {
 
     /** Returns whether a follower that may lead syncs in at most {@code syncTimeMs}. */
     boolean hasSuccessor(long syncTimeMs) {
-        return followers.stream()
-                .anyMatch(follower -> mayLead(follower) && follower.lastResponse.getSyncTimeMs() <= syncTimeMs);
+        return followers.stream().anyMatch(follower -> isSuitable(follower, syncTimeMs));
     }
 
     /** Returns whether {@code member} may lead, is not late with a response, and syncs in at most {@code syncTimeMs}. */
     boolean isHealthy(NodeId member, long syncTimeMs) {
-        long recentTimeMs = loop.getMonotonicTimeMs() - settings.heartbeatIntervalMs();
+        long recentTimeMs = loop.getMonotonicTimeMs() - settings.leaderTimeoutMs() * 2 / 3;
         return followers.stream()
                 .anyMatch(follower -> follower.id.equals(member)
-                        && mayLead(follower)
+                        && isSuitable(follower, syncTimeMs)
                         && follower.lastResponse.hasAppendAccepted()
-                        && follower.lastResponse.getSyncTimeMs() <= syncTimeMs
                         && follower.state.matchIndex()
                                 >= log.getCommitIndex()
                                         - (follower.lastResponseTimeMs >= recentTimeMs
@@ -220,6 +233,10 @@ final class AppendSender {
             sizeBytes += log.getEntrySizeBytes(previousIndex + offset);
         }
         append.setFlowSequence(follower.window.trackAppend(append.getEntriesCount(), sizeBytes));
+        if (follower.timedSequence == AppendWindow.NO_SEQUENCE) {
+            follower.timedSequence = append.getFlowSequence();
+            follower.timedSendTimeMs = loop.getMonotonicTimeMs();
+        }
         sendRequest(follower, previousIndex, append);
     }
 
@@ -233,7 +250,11 @@ final class AppendSender {
     private void sendRequest(Follower follower, long previousIndex, Append.Builder append) {
         follower.sentCommitIndex = getCommitIndexFor(follower);
         follower.sentQuerySequence = getQuerySequence();
-        follower.nextHeartbeatTimeMs = loop.getMonotonicTimeMs() + settings.heartbeatIntervalMs();
+        long nowMs = loop.getMonotonicTimeMs();
+        if (follower.nextHeartbeatTimeMs != Long.MIN_VALUE) {
+            delayListener.accept(nowMs - follower.nextHeartbeatTimeMs);
+        }
+        follower.nextHeartbeatTimeMs = nowMs + settings.heartbeatIntervalMs();
         append.setPreviousIndex(Math.max(previousIndex, getFirstPreviousIndex()))
                 .setPreviousTerm(log.getEntryTerm(append.getPreviousIndex()))
                 .addAllLineage(log.getLineage().getRangesFrom(append.getPreviousIndex()))
@@ -298,11 +319,17 @@ final class AppendSender {
     }
 
     private boolean isResponsive(Follower follower) {
-        return follower.lastResponseTimeMs >= loop.getMonotonicTimeMs() - settings.getMaxLeaderTimeoutMs();
+        return follower.lastResponseTimeMs >= loop.getMonotonicTimeMs() - settings.maxLeaderTimeoutMs();
     }
 
     private boolean mayLead(Follower follower) {
         return isResponsive(follower) && !follower.lastResponse.getIsRejoining();
+    }
+
+    private boolean isSuitable(Follower follower, long maxSyncTimeMs) {
+        return mayLead(follower)
+                && !follower.lastResponse.getIsDemoted()
+                && follower.lastResponse.getSyncTimeMs() <= maxSyncTimeMs;
     }
 
     private long getFirstPreviousIndex() {

@@ -49,6 +49,9 @@ public final class Consensus {
 
     private static final int SLOW_SYNC_FACTOR = 4;
 
+    /** A background fsync that has been running for this long counts like a series of slow ones. */
+    private static final long HUNG_SYNC_TIME_MS = 1_000;
+
     /** The replica that runs the consensus. Only its queries are called from inside MicroRaft. */
     public interface Owner {
         boolean mayVote();
@@ -56,6 +59,11 @@ public final class Consensus {
         boolean mayCampaign();
 
         int getMaxFormatVersion();
+
+        boolean isDemoted();
+
+        /** A round trip or a heartbeat's lateness has reached {@link RaftSettings#slowResponseMs}. */
+        void handleLeaderDelay(long delayMs);
 
         /** The commit index, the role or the leader may have changed. */
         void handleProgress() throws IOException;
@@ -86,7 +94,7 @@ public final class Consensus {
         this.log = log;
         this.owner = owner;
         // MicroRaft's own timeout only makes a leader without a quorum step down.
-        long quorumTimeoutSeconds = Math.ceilDiv(settings.getMaxLeaderTimeoutMs(), 1000) + 1;
+        long quorumTimeoutSeconds = Math.ceilDiv(settings.maxLeaderTimeoutMs(), 1000) + 1;
         logAdapter = new LogAdapter(context, log, syncDurations);
         executor = new LoopExecutor(context.loop(), this::finishTask);
         clock = new RaftClock(context.loop(), quorumTimeoutSeconds * 1000);
@@ -109,8 +117,9 @@ public final class Consensus {
                 .setClock(clock)
                 .setRandom(new Random(context.random().nextLong()))
                 .build();
-        appendSender = new AppendSender(context.loop(), settings, log, node, executor, this::sendEnvelope);
-        leaderFlusher = new LeaderFlusher(settings, log, logAdapter, node, executor);
+        appendSender = new AppendSender(
+                context.loop(), settings, log, node, executor, this::sendEnvelope, this::checkLeaderDelay);
+        leaderFlusher = new LeaderFlusher(context.loop(), settings, log, logAdapter, node, executor);
         failureDetector = new FailureDetector(context.id(), context.loop(), settings, executor, this::startCampaign);
     }
 
@@ -201,7 +210,8 @@ public final class Consensus {
 
     /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
     public boolean isDiskSlow() {
-        long syncTimeMs = logAdapter.getMinSyncTimeMs();
+        long runningMs = leaderFlusher.getRunningTimeMs();
+        long syncTimeMs = runningMs >= HUNG_SYNC_TIME_MS ? runningMs : logAdapter.getMinSyncTimeMs();
         return syncTimeMs >= SLOW_SYNC_TIME_MS && appendSender.hasSuccessor(syncTimeMs / SLOW_SYNC_FACTOR);
     }
 
@@ -237,8 +247,10 @@ public final class Consensus {
         if (isLeaderSuspected) {
             clock.skipLeaderTimeout();
         }
-        if (envelope.hasAppend() && envelope.getTerm() >= log.getTerm()) {
-            failureDetector.handleLeaderMessage(sender, envelope.getTerm());
+        if (envelope.hasAppend()
+                && envelope.getTerm() >= log.getTerm()
+                && !failureDetector.admitAppend(sender, envelope)) {
+            return;
         }
         node.handle(message);
         if (envelope.hasPreVoteGranted() && envelope.getTerm() > log.getTerm() + 1 && getLeader() == null) {
@@ -289,7 +301,15 @@ public final class Consensus {
         appendSender.sendDueAppends();
         leaderFlusher.flushNewEntries();
         log.runMaintenance(context.loop(), settings.segmentSizeBytes());
+        long startTimeMs = context.loop().getMonotonicTimeMs();
         owner.handleProgress();
+        failureDetector.recordApplyTime(context.loop().getMonotonicTimeMs() - startTimeMs);
+    }
+
+    private void checkLeaderDelay(long delayMs) {
+        if (delayMs >= settings.slowResponseMs()) {
+            owner.handleLeaderDelay(delayMs);
+        }
     }
 
     private void sendMessage(NodeId recipient, RaftMessage message) throws IOException {
@@ -300,6 +320,9 @@ public final class Consensus {
             default -> {
                 logAdapter.flush();
                 sendEnvelope(recipient, MessageCodec.encodeMessage(message, log));
+                if (message instanceof AppendEntriesSuccessResponse) {
+                    failureDetector.recordResponse(log.getRecordNumber());
+                }
             }
         }
     }
@@ -320,6 +343,7 @@ public final class Consensus {
                 .setWitnessedNumber(log.getWitnessedNumber(recipient))
                 .setSyncTimeMs((int) logAdapter.getMaxSyncTimeMs())
                 .setIsRejoining(!owner.mayCampaign())
+                .setIsDemoted(owner.isDemoted())
                 .setMaxFormatVersion(owner.getMaxFormatVersion())
                 .build();
         if (isReplicationMessage(envelope) || (isVoteRequest(envelope) ? owner.mayCampaign() : owner.mayVote())) {

@@ -1,6 +1,8 @@
 package com.valmere.escrow.replication.raft;
 
+import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The timeout is short on a quiet machine, and grows with the delays that this node has recently seen in heartbeats
  * and in its own timers. The two followers campaign one after the other, so that they do not split the vote.
+ *
+ * <p>A leader that sends but does not receive is treated like one whose connection has closed.
  */
 final class FailureDetector {
-    private static final double DELAY_HALF_LIFE_MS = 3_000;
+    /** The half-life of a recorded delay, in multiples of the maximum timeout. */
+    private static final int DELAY_HALF_LIFE_FACTOR = 3;
+
     private static final int DELAY_SAFETY_FACTOR = 3;
     /** Lets the other follower learn of a closed connection before it is asked for its vote. */
     private static final long DISCONNECT_DELAY_MS = 2;
@@ -22,13 +28,14 @@ final class FailureDetector {
     private final RaftSettings settings;
     private final LoopExecutor executor;
     private final Runnable onTimeout;
+    private final ResponseTracker responses;
+private final DecayingValue peakDelayMs;
     private EventLoop.@Nullable Timer timer;
     private @Nullable NodeId leader;
     private int leaderTerm;
     private boolean isDisconnected;
     private long lastContactTimeMs;
-    private double peakDelayMs;
-    private long peakTimeMs;
+    private long campaignEndTimeMs = Long.MIN_VALUE;
 
     FailureDetector(NodeId id, EventLoop loop, RaftSettings settings, LoopExecutor executor, Runnable onTimeout) {
         this.id = id;
@@ -36,18 +43,52 @@ final class FailureDetector {
         this.settings = settings;
         this.executor = executor;
         this.onTimeout = onTimeout;
+        this.responses = new ResponseTracker(loop, settings.heartbeatIntervalMs());
+this.peakDelayMs = new DecayingValue(loop, DELAY_HALF_LIFE_FACTOR * settings.maxLeaderTimeoutMs());
         // A JVM that has just started is slow before any delay has been measured.
         recordDelay(settings.leaderTimeoutMs() / 2);
         restartTimeout();
     }
 
-    void handleLeaderMessage(NodeId sender, int term) {
-        if (term == leaderTerm) {
-            recordDelay(loop.getMonotonicTimeMs() - lastContactTimeMs - settings.heartbeatIntervalMs());
+    /** Returns false if the append must be dropped, because it would cancel the campaign against its sender. */
+    boolean admitAppend(NodeId sender, RaftEnvelope envelope) {
+        long nowMs = loop.getMonotonicTimeMs();
+        if (envelope.getTerm() != leaderTerm) {
+            responses.forgetResponses();
+            campaignEndTimeMs = Long.MIN_VALUE;
+        } else if (nowMs < campaignEndTimeMs) {
+            return false;
+        } else {
+            recordDelay(nowMs - lastContactTimeMs - settings.heartbeatIntervalMs());
         }
         leader = sender;
-        leaderTerm = term;
+        leaderTerm = envelope.getTerm();
+        long roundTripMs = responses.getUnacknowledgedMs();
+        responses.recordAppend(envelope.getWitnessedNumber());
+        if (responses.getUnacknowledgedMs() == 0) {
+            recordDelay(roundTripMs);
+        }
         restartTimeout();
+        if (responses.getUnacknowledgedMs() < getTimeoutMs() - settings.heartbeatIntervalMs()) {
+            return true;
+        }
+        // If every link has become this slow, the next leader gets more time.
+        recordDelay(responses.getUnacknowledgedMs() / 2);
+        responses.forgetResponses();
+        campaignEndTimeMs = nowMs + settings.leaderTimeoutMs();
+        handleDisconnect(sender);
+        return false;
+    }
+
+    void recordResponse(long recordNumber) {
+        responses.recordResponse(recordNumber);
+    }
+
+    /** The leader applies the same entries, and sends nothing meanwhile. */
+    void recordApplyTime(long durationMs) {
+        if (durationMs > settings.heartbeatIntervalMs()) {
+            recordDelay(durationMs);
+        }
     }
 
     /** Moves the timer, so that it does not wake a process whose leader is alive. */
@@ -71,7 +112,9 @@ final class FailureDetector {
 
     /** Returns whether to support the other follower's campaign, so that the shorter of their timeouts decides. */
     boolean isLeaderSuspected() {
-        return isDisconnected || loop.getMonotonicTimeMs() - lastContactTimeMs >= settings.leaderTimeoutMs() * 3 / 4;
+        return isDisconnected
+                || responses.getUnacknowledgedMs() >= settings.leaderTimeoutMs() / 2
+                || loop.getMonotonicTimeMs() - lastContactTimeMs >= settings.leaderTimeoutMs() * 3 / 4;
     }
 
     private void scheduleCheck() {
@@ -104,19 +147,15 @@ final class FailureDetector {
     }
 
     private long getTimeoutMs() {
-        long timeoutMs = settings.heartbeatIntervalMs() + (long) (DELAY_SAFETY_FACTOR * getRecentDelayMs());
-        return Math.clamp(timeoutMs, settings.leaderTimeoutMs(), settings.getMaxLeaderTimeoutMs());
+        long timeoutMs = settings.heartbeatIntervalMs() + (long) (DELAY_SAFETY_FACTOR * peakDelayMs.getValue());
+        return Math.clamp(timeoutMs, settings.leaderTimeoutMs(), settings.maxLeaderTimeoutMs());
     }
 
-    private double getRecentDelayMs() {
-        return peakDelayMs
-                * StrictMath.pow(0.5, Math.max(0, loop.getMonotonicTimeMs() - peakTimeMs) / DELAY_HALF_LIFE_MS);
-    }
 
+    /** A delay above the maximum timeout was an outage, which predicts no jitter. */
     private void recordDelay(long delayMs) {
-        if (delayMs > 0 && delayMs > getRecentDelayMs()) {
-            peakDelayMs = Math.min(delayMs, 2 * settings.leaderTimeoutMs());
-            peakTimeMs = loop.getMonotonicTimeMs();
+        if (delayMs > 0 && delayMs <= settings.maxLeaderTimeoutMs() && delayMs > peakDelayMs.getValue()) {
+            peakDelayMs.setValue((double) Math.min(delayMs, settings.maxLeaderTimeoutMs() * 2 / 5));
         }
     }
 }

@@ -2,6 +2,7 @@ package com.valmere.escrow.replication.raft;
 
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.runtime.EventLoop;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import java.io.IOException;
@@ -17,14 +18,23 @@ final class LeaderFlusher {
     private static final long MAX_INLINE_SIZE_BYTES = 1 << 10;
     private static final long MAX_INLINE_SYNC_TIME_MS = 3;
 
+    private final EventLoop loop;
     private final RaftSettings settings;
     private final RaftLog log;
     private final LogAdapter logAdapter;
     private final RaftNodeImpl node;
     private final LoopExecutor executor;
     private boolean isRunning;
+    private long startTimeMs;
 
-    LeaderFlusher(RaftSettings settings, RaftLog log, LogAdapter logAdapter, RaftNodeImpl node, LoopExecutor executor) {
+    LeaderFlusher(
+            EventLoop loop,
+            RaftSettings settings,
+            RaftLog log,
+            LogAdapter logAdapter,
+            RaftNodeImpl node,
+            LoopExecutor executor) {
+        this.loop = loop;
         this.settings = settings;
         this.log = log;
         this.logAdapter = logAdapter;
@@ -34,6 +44,10 @@ final class LeaderFlusher {
 
     boolean isFlushed() {
         return !isRunning;
+    }
+
+    long getRunningTimeMs() {
+        return isRunning ? loop.getMonotonicTimeMs() - startTimeMs : 0;
     }
 
     void flushNewEntries() throws IOException {
@@ -50,6 +64,7 @@ final class LeaderFlusher {
             return;
         }
         isRunning = true;
+        startTimeMs = loop.getMonotonicTimeMs();
         if (index <= log.getCommitIndex() + 1
                 && log.getUnflushedBytes() <= MAX_INLINE_SIZE_BYTES
                 && logAdapter.getMaxSyncTimeMs() <= MAX_INLINE_SYNC_TIME_MS) {

@@ -82,7 +82,8 @@ final class ArchiveCluster implements LedgerClient {
                 getLog(store),
                 () -> getArchiveHost(gateway.getAsInt(), store).getId(),
                 _ -> true,
-                position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position), () -> {});
+                position -> confirmedPositions[store] = Math.max(confirmedPositions[store], position),
+                () -> {});
         uploader.start();
         return uploader;
     }

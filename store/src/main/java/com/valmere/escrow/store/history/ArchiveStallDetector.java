@@ -1,8 +1,9 @@
 package com.valmere.escrow.store.history;
 
 import com.valmere.escrow.protocol.wire.Fetch;
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Detects a gateway that answers reports but archives nothing, as with a hung or full disk. Time counts only while the hubs
  * answer, so a cut is no stall. The timeout doubles with each stall, because in a storm every gateway has a queue of stores.

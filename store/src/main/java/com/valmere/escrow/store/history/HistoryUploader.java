@@ -67,14 +67,14 @@ public final class HistoryUploader {
             Supplier<NodeId> gateway,
             Predicate<HistoryEnd> continuesHistory,
             LongConsumer onArchived,
- Runnable onStall) {
+            Runnable onStall) {
         this.context = context;
         this.source = source;
         this.blocks = new HistoryBlocks(context, source);
         this.gateway = gateway;
         this.continuesHistory = continuesHistory;
         this.onArchived = onArchived;
-this.stallDetector = new ArchiveStallDetector(onStall);
+        this.stallDetector = new ArchiveStallDetector(onStall);
         this.rpc = new Rpc<>(context, Channel.ARCHIVE, ArchiveRequest.parser(), ArchiveResponse.parser());
         rpc.serve(this::serveFetch);
     }
@@ -88,7 +88,7 @@ this.stallDetector = new ArchiveStallDetector(onStall);
         if (announceTimer == null) {
             archivedPosition = 0;
             isVerified = false;
-stallDetector.recordProgress();
+            stallDetector.recordProgress();
             announceTimer = context.loop().scheduleRepeatedly(ANNOUNCE_INTERVAL_MS, this::handleTick);
             verifyHistoryEnd();
         }
@@ -132,7 +132,7 @@ stallDetector.recordProgress();
                 .setGetHistoryEnd(context.id().group())
                 .build();
         callGateway(request).thenAccept(response -> {
-stallDetector.recordProgress();
+            stallDetector.recordProgress();
             if (!isVerified
                     && Objects.equals(announceTimer, requestingTimer)
                     && continuesHistory.test(response.getHistoryEnd())) {
@@ -164,7 +164,7 @@ stallDetector.recordProgress();
     private void advanceArchivedPosition(long position) {
         if (announceTimer != null && position > archivedPosition) {
             archivedPosition = position;
-stallDetector.recordProgress();
+            stallDetector.recordProgress();
             blockByAfterPosition.keySet().removeIf(afterPosition -> afterPosition < position);
             onArchived.accept(position);
         }
@@ -181,7 +181,7 @@ stallDetector.recordProgress();
             return CompletableFuture.failedFuture(
                     new UnavailableException(context.id() + " serves no block after " + fetch.getAfterPosition()));
         }
-stallDetector.recordFetch(fetch);
+        stallDetector.recordFetch(fetch);
         long startTimeMs = context.loop().getMonotonicTimeMs();
         return getBlock(fetch.getAfterPosition()).thenApply(block -> {
             Chunk chunk = block.createChunk(fetch, context.loop().getMonotonicTimeMs() - startTimeMs);

@@ -1,14 +1,14 @@
 package com.valmere.escrow.store.link;
 
-import org.slf4j.LoggerFactory;
-import com.valmere.escrow.runtime.Backoff;
-import java.util.List;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Backoff;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the hub node to which the store talks: its home shard's node at its home hub or, while that one fails, at

@@ -13,4 +13,5 @@ public record LinkResources(
         Gateways gateways,
         Leases leases,
         AllowanceDirectory directory,
-        Rpc<BalanceRequest, BalanceResponse> balanceRpc, Rpc<Empty, Empty> uplinkRpc) {}
+        Rpc<BalanceRequest, BalanceResponse> balanceRpc,
+        Rpc<Empty, Empty> uplinkRpc) {}

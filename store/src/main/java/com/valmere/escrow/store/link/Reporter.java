@@ -58,7 +58,7 @@ final class Reporter {
     private final AllowanceDirectory directory;
     private final Borrows borrows;
     private final ReportHedger hedger;
-private final SlowGatewayDetector slowGatewayDetector;
+    private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
     private final List<Stream> streams;
     private final long initialPosition;
@@ -75,7 +75,7 @@ private final SlowGatewayDetector slowGatewayDetector;
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
         this.hedger = new ReportHedger(context, committer, gateways);
-this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
+        this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
         this.initialPosition = state.getLog().getPosition();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
@@ -113,7 +113,7 @@ this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         long nowMs = context.loop().getMonotonicTimeMs();
         for (Stream stream : streams) {
             stream.isDue |= state.getSession(stream.shard).isLive();
-checkAnswerDelay(stream);
+            checkAnswerDelay(stream);
         }
         flushReports(true);
         long recentTimeMs = nowMs - context.timeouts().reportIntervalMs() / 2;
@@ -137,7 +137,7 @@ checkAnswerDelay(stream);
 
     Acknowledgement handleReply(NodeId gateway, Reply reply) {
         Stream stream = streams.get(reply.getShard() - 1);
-checkAnswerDelay(stream);
+        checkAnswerDelay(stream);
         boolean wasSilent = isSilent(stream.shard);
         // A new gateway restarts the upload of the history, so the store returns home only after its recovery.
         if (reply.hasRenewalTimeMs() && (wasSilent || state.getMode() == Mode.CONNECTED)) {

@@ -1,11 +1,12 @@
 package com.valmere.escrow.store.link;
 
-import com.valmere.escrow.runtime.LatencyComparison;
-import com.valmere.escrow.runtime.Rpc;
+import com.google.protobuf.Empty;
 import com.valmere.escrow.runtime.Backoff;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.LatencyComparison;
 import com.valmere.escrow.runtime.NodeId;
-import com.google.protobuf.Empty;
+import com.valmere.escrow.runtime.Rpc;
+
 /**
  * After a late report, compares the gateway with the other two, and demotes it if one of them is consistently faster. A
  * probe is a read barrier, so it covers the gateway's process, its disk and its links to the store and to the other hubs.
@@ -43,7 +44,8 @@ final class SlowGatewayDetector {
 
     private void compareGateways(NodeId suspect, NodeId reference) {
         COMPARISON
-                .compareNodes(loop, suspect, reference, node -> rpc.call(node, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS))
+                .compareNodes(
+                        loop, suspect, reference, node -> rpc.call(node, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS))
                 .thenAccept(lateProbes -> {
                     if (lateProbes.suspect().cardinality() >= MIN_LATE_PROBE_COUNT
                             && lateProbes.reference().isEmpty()

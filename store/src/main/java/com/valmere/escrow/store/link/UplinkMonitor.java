@@ -2,7 +2,6 @@ package com.valmere.escrow.store.link;
 
 import com.google.protobuf.Empty;
 import com.valmere.escrow.replication.Replica;
-import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
