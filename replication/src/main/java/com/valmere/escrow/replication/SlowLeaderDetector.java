@@ -1,11 +1,11 @@
 package com.valmere.escrow.replication;
 
-import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.replication.gate.RejoinGate;
 import com.valmere.escrow.replication.wire.LatencyRequest;
 import com.valmere.escrow.replication.wire.LatencyResponse;
 import com.valmere.escrow.runtime.Backoff;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.LatencyComparison;
 import com.valmere.escrow.runtime.NodeContext;
@@ -37,7 +37,7 @@ final class SlowLeaderDetector {
 
     private static final int DEMOTION_SCORE = 10;
     private static final int REFERENCE_INCIDENT_WEIGHT = 3;
-private static final long NOISE_HALF_LIFE_MS = 60_000;
+    private static final long NOISE_HALF_LIFE_MS = 60_000;
     private static final long MIN_MEASUREMENT_INTERVAL_MS = 125;
     private static final long MAX_MEASUREMENT_INTERVAL_MS = 16_000;
     private static final long MIN_DEMOTION_INTERVAL_MS = 15_000;
@@ -53,11 +53,11 @@ private static final long NOISE_HALF_LIFE_MS = 60_000;
     private final Replica<?> replica;
     private final RejoinGate gate;
     private final Rpc<LatencyRequest, LatencyResponse> rpc;
-private final Backoff shortDelayBackoff;
-private final Backoff longDelayBackoff;
+    private final Backoff shortDelayBackoff;
+    private final Backoff longDelayBackoff;
     private final Backoff demotionBackoff;
-private final DecayingValue noiseScore;
-private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(null);
+    private final DecayingValue noiseScore;
+    private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(null);
     private int remainingRecoveryRounds;
     private long submittedBytes;
 
@@ -66,9 +66,10 @@ private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(
         this.settings = settings;
         this.replica = replica;
         this.gate = gate;
-        this.shortDelayBackoff = new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, 4 * MAX_MEASUREMENT_INTERVAL_MS);
-this.longDelayBackoff = new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, MAX_MEASUREMENT_INTERVAL_MS);
-this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
+        this.shortDelayBackoff =
+                new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, 4 * MAX_MEASUREMENT_INTERVAL_MS);
+        this.longDelayBackoff = new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, MAX_MEASUREMENT_INTERVAL_MS);
+        this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
         this.demotionBackoff = new Backoff(context.loop(), MIN_DEMOTION_INTERVAL_MS, MAX_DEMOTION_INTERVAL_MS);
         this.rpc = new Rpc<>(context, Channel.PEER_LATENCY, LatencyRequest.parser(), LatencyResponse.parser());
         rpc.serve(this::measureCaller);
@@ -108,7 +109,9 @@ this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
                 // A heavy load delays whichever node leads.
                 return continueMeasurement(0, getLoadedMarginMs());
             }
-            return score < DEMOTION_SCORE + noiseScore.getValue() ? continueMeasurement(score, marginMs) : demoteLeader(round.successors());
+            return score < DEMOTION_SCORE + noiseScore.getValue()
+                    ? continueMeasurement(score, marginMs)
+                    : demoteLeader(round.successors());
         });
     }
 
@@ -139,7 +142,8 @@ this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
                 LatencyRequest.newBuilder().setMarginMs((int) marginMs).build();
         return Futures.awaitAll(context.id().getPeers().stream()
                         .map(peer -> rpc.call(peer, request, ROUND_TIMEOUT_MS)
-                                .thenApply(response -> new Round(scoreResponse(response), List.of(getThirdMember(peer))))
+                                .thenApply(
+                                        response -> new Round(scoreResponse(response), List.of(getThirdMember(peer))))
                                 .exceptionally(_ -> new Round(0, List.of()))))
                 .thenApply(parts -> new Round(
                         parts.stream().mapToInt(Round::score).sum() - 1,
@@ -157,7 +161,6 @@ this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
                         .build());
     }
 
-
     private long getLoadedMarginMs() {
         return settings.leaderTimeoutMs() / 2;
     }
@@ -169,7 +172,8 @@ this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
 
     private int scoreResponse(LatencyResponse response) {
         int referenceScore = REFERENCE_INCIDENT_WEIGHT * response.getReferenceIncidentCount();
-        if (response.getReferenceIncidentCount() < PROBE_COUNT / PROBES_PER_INCIDENT || response.getCallerIncidentCount() > 0) {
+        if (response.getReferenceIncidentCount() < PROBE_COUNT / PROBES_PER_INCIDENT
+                || response.getCallerIncidentCount() > 0) {
             // Otherwise the reference is down or slow, which says nothing about the noise.
             noiseScore.setValue(noiseScore.getValue() + referenceScore);
         }

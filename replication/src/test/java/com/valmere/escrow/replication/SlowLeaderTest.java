@@ -1,8 +1,8 @@
 package com.valmere.escrow.replication;
 
-import com.valmere.escrow.replication.TestGroup.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;

@@ -36,8 +36,15 @@ class BenchCommandTest {
                         "store --seed 1 --items 100 --warmup-s 0 --duration-s 1 --saturated-s 1 --tills 8 --work-dir",
                         directory))
                 .containsKeys("p99_ms", "floor_p99_ms", "cpu_ms_per_sale", "pss_mib", "saturated_sales_per_s");
-        assertThat(runBench(chain, "failover --seed 2 --items 100 --rate 100 --rounds 1 --warmup-s 0 --fault-s 0.5"))
-                .containsKeys("kill_max_gap_ms", "pause_max_gap_ms", "hub_loss_max_covered_sale_ms");
+        assertThat(runBench(
+                        chain,
+                        "failover --seed 2 --items 100 --rate 100 --rounds 1 --warmup-s 0 --fault-s 0.5 --recovery-s 0"
+                                + " --faults kill,pause,hub_loss,shard_stalls,hub_cut"))
+                .containsKeys(
+                        "kill_max_gap_ms",
+                        "pause_max_gap_ms",
+                        "hub_loss_max_covered_sale_ms",
+                        "hub_cut_false_refusals");
 
         Path baskets = Files.writeString(directory.resolve("baskets.csv"), "whole milk,tea\nrolls/buns\n");
         assertThat(runBench(

@@ -192,6 +192,13 @@ public final class HubApi {
         }
     }
 
+    /** Returns the sum of all stores' epochs, which rises with each lost lease. */
+    public long countEpochs() {
+        return readList("/v1/stores", "stores").stream()
+                .mapToLong(store -> store.required("epoch").longValue())
+                .sum();
+    }
+
     public boolean isInMode(List<Integer> stores, String mode) {
         return readList("/v1/stores", "stores").stream()
                 .filter(store -> store.required("mode").stringValue().equals(mode))

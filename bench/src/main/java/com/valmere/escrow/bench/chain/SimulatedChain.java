@@ -27,7 +27,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A chain on virtual time, run by the calling thread. The hubs are complete, with Raft; each store is one production
- * node on a {@link SingleReplica}. Computation takes no virtual time, so latencies show only waits for the network.
+ * node on a {@link SingleReplica}, unless {@link #createReplicated} made the chain.
+ * Computation takes no virtual time, so latencies show only waits for the network.
  */
 public final class SimulatedChain implements Chain, ChainClient {
     private static final long NANOS_PER_MICRO = 1_000;
@@ -36,28 +37,50 @@ public final class SimulatedChain implements Chain, ChainClient {
 
     private final Simulator simulator;
     private final int storeCount;
+    private final boolean areStoresReplicated;
+    private final SimulatedCluster cluster;
     private final BitSet cutStores = new BitSet();
 
     /** Starts every node. The stores connect as time passes. */
     public SimulatedChain(long seed, int storeCount, int shardCount) {
+        this(seed, storeCount, shardCount, false);
+    }
+
+    private SimulatedChain(long seed, int storeCount, int shardCount, boolean areStoresReplicated) {
+        this.areStoresReplicated = areStoresReplicated;
         this.simulator = new Simulator(seed, shardCount);
         this.storeCount = storeCount;
         HttpSender supplier = (_, _, _) -> CompletableFuture.completedFuture(new HttpSender.Answered(200));
-        SimulatedCluster cluster = new SimulatedCluster(
+        cluster = new SimulatedCluster(
                 simulator,
                 new HubSettings(storeCount, SUPPLIER, null, supplier),
                 StoreSettings.DEFAULT,
                 storeCount,
-                1,
-                SimulatedChain::createReplicaFactory);
+                areStoresReplicated ? NodeId.REPLICA_COUNT : 1,
+                this::createReplicaFactory);
         simulator.getNetwork().cutOneWay((sender, recipient) -> isCut(sender) || isCut(recipient));
         // Stores that start in step would report in step.
         RandomGenerator random = simulator.createRandom();
         for (NodeId id : cluster.getNodeIds()) {
-            simulator.schedule(
-                    random.nextLong(simulator.getTimeouts().reportIntervalMs()), () -> cluster.startNode(id));
+            simulator.schedule(random.nextLong(simulator.getTimeouts().reportIntervalMs()), () -> startNewNode(id));
         }
         simulator.runFor(simulator.getTimeouts().reportIntervalMs());
+    }
+
+    /** Returns a chain with three nodes in each store, and fsyncs of 1 ms. */
+    public static SimulatedChain createReplicated(long seed, int storeCount, int shardCount) {
+        return new SimulatedChain(seed, storeCount, shardCount, true);
+    }
+
+    public Simulator getSimulator() {
+        return simulator;
+    }
+
+    /** Kills the node if it runs, and starts it on a healthy disk with the same content. */
+    public void restartNode(NodeId id) {
+        simulator.getHost(id).crash();
+        simulator.getHost(id).setSyncTimeMs(areStoresReplicated ? 1 : 0);
+        cluster.startNode(id);
     }
 
     @Override
@@ -121,7 +144,7 @@ public final class SimulatedChain implements Chain, ChainClient {
 
     @Override
     public CompletableFuture<Reply> send(NodeId node, Call call) {
-        NodeId target = node.role() == NodeId.Role.STORE ? NodeId.ofStore(node.group(), 1) : node;
+        NodeId target = isSingleReplica(node) ? NodeId.ofStore(node.group(), 1) : node;
         String idempotencyKey = call.idempotencyKey();
         Map<String, String> headers = idempotencyKey == null ? Map.of() : Map.of("Idempotency-Key", idempotencyKey);
         return simulator
@@ -134,15 +157,25 @@ public final class SimulatedChain implements Chain, ChainClient {
         return node.role() == NodeId.Role.STORE && cutStores.get(node.group());
     }
 
-    private static Replica.Factory createReplicaFactory(NodeContext context) {
-        if (context.id().role() == NodeId.Role.STORE) {
-            return SingleReplica.createFactory(context);
-        }
+    private boolean isSingleReplica(NodeId node) {
+        return node.role() == NodeId.Role.STORE && !areStoresReplicated;
+    }
+
+    private void startNewNode(NodeId id) {
         try {
-            RaftReplicaFactory.formatDisk(context.disk(), context.id());
+            if (!isSingleReplica(id)) {
+                RaftReplicaFactory.formatDisk(simulator.getHost(id).getDisk(), id);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new RaftReplicaFactory(context, RaftSettings.SHARD);
+        restartNode(id);
+    }
+
+    private Replica.Factory createReplicaFactory(NodeContext context) {
+        return isSingleReplica(context.id())
+                ? SingleReplica.createFactory(context)
+                : new RaftReplicaFactory(
+                        context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : RaftSettings.STORE);
     }
 }

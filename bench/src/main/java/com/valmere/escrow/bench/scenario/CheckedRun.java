@@ -54,6 +54,10 @@ public final class CheckedRun {
         return startLoad(stores, Pacing.ofTraffic(traffic), window, true);
     }
 
+    public CompletableFuture<LoadResult> startLoadWithoutPrefetches(List<Integer> stores, Window window) {
+        return startLoad(stores, Pacing.ofTraffic(traffic), window, false);
+    }
+
     public CompletableFuture<LoadResult> startLoad(
             List<Integer> stores, Pacing pacing, Window window, boolean prefetches) {
         loads.add(new Load(traffic.forLoad(loads.size()), stores, pacing, window, prefetches).start(chain));

@@ -31,7 +31,7 @@ public final class Figures {
         values.put(key, String.format(Locale.ROOT, "%.4f", total == 0 ? 0 : 100.0 * count / total));
     }
 
-    double getValue(String key) {
+    public double getValue(String key) {
         return Double.parseDouble(Objects.requireNonNull(values.get(key), key));
     }
 

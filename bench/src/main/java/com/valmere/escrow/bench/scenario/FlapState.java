@@ -38,9 +38,7 @@ public record FlapState(List<Integer> flappingStores, double sliceRatio, long ep
             // Slices follow the shelves, which empty faster at larger stores whether or not a link flaps.
             sliceRatio /= readRatio(hub, sample, groups, "stock");
         }
-        long epochCount = hub.readList("/v1/stores", "stores").stream()
-                .mapToLong(store -> store.required("epoch").longValue())
-                .sum();
+        long epochCount = hub.countEpochs();
         return new FlapState(groups.affected(), sliceRatio, epochCount);
     }
 

@@ -1,32 +1,38 @@
 package com.valmere.escrow.cli.bench;
 
-import com.valmere.escrow.bench.chain.ProcessChain;
-import com.valmere.escrow.bench.scenario.FailoverScenario;
+import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.failover.FailoverScenario;
+import com.valmere.escrow.bench.failover.Fault;
 import com.valmere.escrow.bench.scenario.Figures;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "failover",
-        description =
-                "Measures the longest gap between sales when a store's leader is killed or paused, or its hub lost.",
-        footer = "  escrow bench failover --rounds 10")
+        description = "Measures waits and false refusals while a store's leader, a hub node or a hub fails or is slow.",
+        footer = {
+            "  escrow bench failover --faults kill,hub_cut --rounds 5",
+            "  escrow bench failover --simulated --items 2000"
+        })
 final class FailoverCommand extends ScenarioCommand {
     @Option(
             names = "--rate",
             paramLabel = "SALES_PER_S",
-            defaultValue = "1000",
+            defaultValue = "200",
             converter = OptionTypes.PositiveNumber.class,
-            description = "The open-loop rate, which sets the resolution of a gap. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "The open-loop rate of the whole chain, which sets the resolution of a gap. Default: ${DEFAULT-VALUE}.")
     private double salesPerSecond;
 
     @Option(
             names = "--rounds",
             paramLabel = "N",
-            defaultValue = "5",
+            defaultValue = "1",
             converter = OptionTypes.PositiveCount.class,
             description = "How often each fault is injected. Default: ${DEFAULT-VALUE}.")
     private int roundCount;
@@ -34,7 +40,7 @@ final class FailoverCommand extends ScenarioCommand {
     @Option(
             names = "--warmup-s",
             paramLabel = "SECONDS",
-            defaultValue = "10",
+            defaultValue = "20",
             converter = OptionTypes.Seconds.class,
             description = "How long to sell before the first fault. Default: ${DEFAULT-VALUE}.")
     private Duration warmup;
@@ -42,21 +48,42 @@ final class FailoverCommand extends ScenarioCommand {
     @Option(
             names = "--fault-s",
             paramLabel = "SECONDS",
-            defaultValue = "5",
+            defaultValue = "10",
             converter = OptionTypes.PositiveSeconds.class,
             description = "How long each fault lasts. Default: ${DEFAULT-VALUE}.")
     private Duration faultDuration;
+
+    @Option(
+            names = "--recovery-s",
+            paramLabel = "SECONDS",
+            defaultValue = "20",
+            converter = OptionTypes.Seconds.class,
+            description = "How long to sell after each repair. Default: ${DEFAULT-VALUE}.")
+    private Duration recoveryTime;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "FAULT",
+            split = ",",
+            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all that the chain supports.")
+    private List<Fault> faults = new ArrayList<>();
 
     @Mixin
     private TrafficOptions traffic;
 
     @Mixin
-    private ChainSelection selection;
+    private SizedChainSelection selection;
 
     @Override
     Figures runScenario() throws IOException {
-        try (ProcessChain chain = selection.openChain(1)) {
-            return new FailoverScenario(traffic.createSettings(1, salesPerSecond), roundCount, warmup, faultDuration)
+        try (Chain chain = selection.openReplicatedChain(traffic.getSeed())) {
+            return new FailoverScenario(
+                            traffic.createSettings(chain.getStoreCount(), salesPerSecond),
+                            faults,
+                            roundCount,
+                            warmup,
+                            faultDuration,
+                            recoveryTime)
                     .run(chain, this::printProgress);
         }
     }

@@ -27,9 +27,7 @@ final class SizedChainSelection {
     private ChainSelection selection;
 
     Chain openChain(long seed) throws IOException {
-        if (isSimulated && selection.directory != null) {
-            throw new CommandException("--simulated and --dir exclude each other");
-        }
+        checkOptions();
         Chain chain = isSimulated
                 ? new SimulatedChain(seed, storeCount, selection.shardCount)
                 : selection.openChain(storeCount);
@@ -38,5 +36,19 @@ final class SizedChainSelection {
             throw new CommandException("this scenario needs a chain of at least 2 stores");
         }
         return chain;
+    }
+
+    /** Opens a chain of any size, whose stores have three nodes even if it is simulated. */
+    Chain openReplicatedChain(long seed) throws IOException {
+        checkOptions();
+        return isSimulated
+                ? SimulatedChain.createReplicated(seed, storeCount, selection.shardCount)
+                : selection.openChain(storeCount);
+    }
+
+    private void checkOptions() {
+        if (isSimulated && selection.directory != null) {
+            throw new CommandException("--simulated and --dir exclude each other");
+        }
     }
 }

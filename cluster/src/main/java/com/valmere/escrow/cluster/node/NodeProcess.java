@@ -77,7 +77,6 @@ final class NodeProcess implements AutoCloseable {
                 loop,
                 networkLoop == loop ? network : new NetworkBridge(network, networkLoop, loop),
                 disk,
-                disk,
                 new SecureRandom(),
                 metrics);
         CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context), disk), loop)

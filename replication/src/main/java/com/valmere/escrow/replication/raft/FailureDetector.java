@@ -1,8 +1,8 @@
 package com.valmere.escrow.replication.raft;
 
-import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
+import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ final class FailureDetector {
     private final LoopExecutor executor;
     private final Runnable onTimeout;
     private final ResponseTracker responses;
-private final DecayingValue peakDelayMs;
+    private final DecayingValue peakDelayMs;
     private EventLoop.@Nullable Timer timer;
     private @Nullable NodeId leader;
     private int leaderTerm;
@@ -44,7 +44,7 @@ private final DecayingValue peakDelayMs;
         this.executor = executor;
         this.onTimeout = onTimeout;
         this.responses = new ResponseTracker(loop, settings.heartbeatIntervalMs());
-this.peakDelayMs = new DecayingValue(loop, DELAY_HALF_LIFE_FACTOR * settings.maxLeaderTimeoutMs());
+        this.peakDelayMs = new DecayingValue(loop, DELAY_HALF_LIFE_FACTOR * settings.maxLeaderTimeoutMs());
         // A JVM that has just started is slow before any delay has been measured.
         recordDelay(settings.leaderTimeoutMs() / 2);
         restartTimeout();
@@ -150,7 +150,6 @@ this.peakDelayMs = new DecayingValue(loop, DELAY_HALF_LIFE_FACTOR * settings.max
         long timeoutMs = settings.heartbeatIntervalMs() + (long) (DELAY_SAFETY_FACTOR * peakDelayMs.getValue());
         return Math.clamp(timeoutMs, settings.leaderTimeoutMs(), settings.maxLeaderTimeoutMs());
     }
-
 
     /** A delay above the maximum timeout was an outage, which predicts no jitter. */
     private void recordDelay(long delayMs) {
