@@ -96,6 +96,8 @@ record Counts(
         if (change > 0) {
             markStockedByStore(item);
         }
+        refills.rebalancer().markRestocked(item);
+        refills.requestPassIfPlanned(item);
         adjustments.dropFindCancellations(item, session);
         stockRecords.finishCount(item, session, unrecordedFound);
         long unlocated = adjustments.getSettledUnlocated(item);
@@ -103,6 +105,7 @@ record Counts(
     }
 
     private void markStockedByStore(Item item) {
+        refills.rebalancer().markRestocked(item);
         if (!item.hasFlag(Escrow.Flag.STOCKED_BY_STORE)) {
             foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, true));
         }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -32,6 +33,7 @@ final class Rebalancer {
     private final LedgerClock clock;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private final BitSet requestedItems = new BitSet();
+    private final BitSet restockedItems = new BitSet();
 
     Rebalancer(EscrowTable table, Sessions sessions, Grants grants, WatchedKeys watchedKeys, LedgerClock clock) {
         this.table = table;
@@ -48,6 +50,11 @@ final class Rebalancer {
 
     void requestPass(Item item) {
         addRequest(item.getIndex(), clock.getLedgerIndex());
+    }
+
+    /** Has the item's next pass fill every margin. Otherwise the stores that were stocked first would keep most of the limit. */
+    void markRestocked(Item item) {
+        restockedItems.set(item.getIndex());
     }
 
     private void addRequest(int itemIndex, long ledgerIndex) {
@@ -99,6 +106,7 @@ final class Rebalancer {
             grantFreeUnits(item, plan);
             recallForLowStores(item, plan);
         }
+        restockedItems.clear(item.getIndex());
         if (trimStandby(item)) {
             watchedKeys.markForReview(item);
         }
@@ -158,9 +166,10 @@ final class Rebalancer {
     private void recallForLowStores(Item item, SlicePlan plan) {
         long missingExclusive = -Math.max(0, item.getPool());
         long missingHeld = -plan.getHeadroom();
+        boolean isRestocked = restockedItems.get(item.getIndex());
         for (int i = 0; i < plan.stores.size(); i++) {
             missingExclusive += isExclusiveLow(plan, i) ? plan.exclusiveParts[i] - plan.currentExclusiveParts[i] : 0;
-            missingHeld += isExclusiveLow(plan, i) || isSliceLow(plan, i)
+            missingHeld += (isRestocked && plan.isCarrier(i)) || isExclusiveLow(plan, i) || isSliceLow(plan, i)
                     ? Math.max(0, plan.slices[i] - plan.currentSlices[i])
                     : 0;
         }
@@ -222,10 +231,12 @@ final class Rebalancer {
     RebalancerImage toImage() {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
         requests.forEach(request -> image.addItemIndexes(request.itemIndex()).addLedgerIndexes(request.ledgerIndex()));
-        return image.build();
+        return image.setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
+                .build();
     }
 
     void restore(RebalancerImage image) {
+        restockedItems.or(BitSet.valueOf(image.getRestockedItems().asReadOnlyByteBuffer()));
         for (int i = 0; i < image.getItemIndexesCount(); i++) {
             addRequest(image.getItemIndexes(i), image.getLedgerIndexes(i));
         }
