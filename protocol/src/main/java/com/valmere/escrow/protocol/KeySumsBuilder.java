@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Sums events per key for one report. {@link KeySum} defines each sum. */
 public final class KeySumsBuilder {
@@ -121,7 +123,7 @@ public final class KeySumsBuilder {
         KeySumsReader.forEach(sums, this::addSum);
     }
 
-    private void addSum(KeySum sum) {
+    void addSum(KeySum sum) {
         int rowOffset = getOrAddRow(sum.key);
         addAt(rowOffset + SPENT, sum.spent);
         addAt(rowOffset + CREDITED, sum.credited);
@@ -144,10 +146,23 @@ public final class KeySumsBuilder {
     }
 
     public KeySums build() {
+        return buildRanges(1).getFirst();
+    }
+
+    /** Splits the sums into {@code rangeCount} consecutive key ranges of equal size. */
+    List<KeySums> buildRanges(int rangeCount) {
         long[] flippedKeys = rowOffsetByKey.keySet().toLongArray();
         // Flipping the sign bit makes a signed sort produce unsigned order.
         Arrays.setAll(flippedKeys, i -> flippedKeys[i] ^ Long.MIN_VALUE);
         Arrays.sort(flippedKeys);
+        long keyCount = flippedKeys.length;
+        return IntStream.range(0, rangeCount)
+                .mapToObj(i -> encodeRows(Arrays.copyOfRange(
+                        flippedKeys, (int) (keyCount * i / rangeCount), (int) (keyCount * (i + 1) / rangeCount))))
+                .toList();
+    }
+
+    private KeySums encodeRows(long[] flippedKeys) {
 
         ByteString.Output bytes = ByteString.newOutput();
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_SIZE_BYTES);

@@ -62,6 +62,15 @@ public final class KeySumsReader {
         }
     }
 
+    /** Takes sums with at least one key. */
+    static long getFirstKey(KeySums sums) {
+        try {
+            return sums.getRows().newCodedInput().readUInt64();
+        } catch (IOException e) {
+            throw new IllegalArgumentException("the rows have no key", e);
+        }
+    }
+
     private void readRow(KeySum row) throws IOException {
         key += input.readUInt64();
         mask = input.readUInt32();

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
@@ -314,13 +315,13 @@ class HubLinkTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBacklogOfManyKeysIsSealedInFilesAndMergedOnce(boolean areFilesDamaged) throws IOException {
-        List<Long> items = IntStream.range(0, 60)
+        List<Long> items = IntStream.range(0, 320)
                 .mapToObj(index -> store.addItem("item-" + index, 10))
                 .toList();
         store.cutLink();
         store.simulator.runFor(5_000);
         IntStream.range(0, items.size()).forEach(index -> store.sellItem("item-" + index, 3));
-        store.simulator.runFor(15_000);
+        store.simulator.runFor(80_000);
         for (NodeId member : StoreFixture.MEMBERS) {
             assertThat(listSummaryFiles(member)).hasSizeGreaterThan(4);
             SimulatedDisk disk = store.getHost(member).getDisk();
@@ -411,10 +412,9 @@ class HubLinkTest {
         try (DiskFile file = disk.openDirectory(names[0]).openFile(names[1])) {
             ByteString summary =
                     ByteString.copyFrom(DiskFiles.readAllBytes(file)).substring(Integer.BYTES);
-            ByteString marked = Report.parseFrom(summary).toBuilder()
-                    .setCatalogSize(SUMMARY_MARKER)
-                    .build()
-                    .toByteString();
+            StoreMessage.Builder fragments = StoreMessage.parseFrom(summary).toBuilder();
+            fragments.getReportsBuilderList().forEach(report -> report.setCatalogSize(SUMMARY_MARKER));
+            ByteString marked = fragments.build().toByteString();
             file.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, Checksums.computeChecksum(marked)));
             file.write(Integer.BYTES, marked.asReadOnlyByteBuffer());
         }

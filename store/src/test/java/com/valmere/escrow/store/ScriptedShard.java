@@ -1,10 +1,12 @@
 package com.valmere.escrow.store;
 
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
@@ -29,6 +31,7 @@ final class ScriptedShard {
 
     private final int shard;
     private final Map<Long, KeySum> totals = new HashMap<>();
+    private final List<Report> fragments = new ArrayList<>();
     private final List<Report> stagedReports = new ArrayList<>();
     private final List<Directive> pendingDirectives = new ArrayList<>();
     private long cursor;
@@ -54,7 +57,7 @@ final class ScriptedShard {
     Reply handleReport(Report report) {
         boolean isUnfenced = report.getEpoch() > epoch
                 || (report.getEpoch() == epoch && mode != SessionMode.SESSION_MODE_PARTITIONED);
-        if (report.getStartPosition() == cursor && (report.getIsPartial() || isUnfenced)) {
+        if (report.getStartPosition() == cursor && (report.getIsPartial() || isUnfenced) && collectFragment(report)) {
             cursorFingerprint = report.getEndPosition() == cursor ? cursorFingerprint : report.getEndFingerprint();
             cursor = report.getEndPosition();
             stagedReports.add(report);
@@ -66,8 +69,29 @@ final class ScriptedShard {
         return createReply().setRenewalTimeMs(report.getSendTimeMs()).build();
     }
 
+    /** Returns whether {@code report} completes its range. */
+    private boolean collectFragment(Report report) {
+        if (report.getFragment().getIndex() == 0) {
+            fragments.clear();
+        }
+        if (report.getFragment().getIndex() != fragments.size()) {
+            return false;
+        }
+        if (KeyRangeSums.hasNextFragment(report)) {
+            fragments.add(report);
+            return false;
+        }
+        stagedReports.addAll(fragments);
+        fragments.clear();
+        return true;
+    }
+
     Reply.Builder createReply() {
         return Reply.newBuilder()
+                .setStagedFragment(
+                        fragments.isEmpty()
+                                ? Fragment.getDefaultInstance()
+                                : fragments.getLast().getFragment())
                 .setStore(StoreFixture.STORE)
                 .setShard(shard)
                 .setFormatVersion(formatVersion)

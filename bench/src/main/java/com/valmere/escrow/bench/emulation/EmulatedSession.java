@@ -124,8 +124,8 @@ final class EmulatedSession {
         Report.Builder report =
                 createProbe().setAppliedDirective(appliedDirective).setCatalogSize(catalogSize);
         sums.closeRange(position);
-        sums.fillReport(report);
-        isDue = isLive() && report.getEndPosition() < position;
+        sums.fillReport(report, window.getStagedFragment());
+        isDue = isLive() && (report.hasFragment() || report.getEndPosition() < position);
         if (isLive() && !isDue) {
             report.setIsPartial(false)
                     .setIsUrgent(hasUnreportedRelease || !openBorrowByKey.isEmpty())

@@ -163,7 +163,7 @@ public final class EmulatedStore {
 
     private void appendSale(Operation.Sale sale) {
         history.appendSale(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED);
-        sessions.forEach(session -> session.getSums().closeRangeIfFull(history.getPosition()));
+        sessions.forEach(session -> session.getSums().encodeSumsIfFull());
     }
 
     private void sendReports(boolean isTick) {

@@ -1,9 +1,12 @@
 package com.valmere.escrow.bench.emulation;
 
+import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.link.ReportSettings;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -11,10 +14,11 @@ import java.util.TreeMap;
 final class UnmergedSums {
     private static final int MAX_KEY_COUNT = ReportSettings.DEFAULT.maxKeyCount();
 
-    private record Range(long endPosition, KeySums sums) {}
+    private record Range(long endPosition, KeyRangeSums sums) {}
 
     private final NavigableMap<Long, Range> rangeByStartPosition = new TreeMap<>();
     private KeySumsBuilder openSums = new KeySumsBuilder();
+    private KeyRangeSums encodedSums = KeyRangeSums.EMPTY;
     private long openPosition;
 
     /** Returns the sums to which the next event is added. */
@@ -22,30 +26,46 @@ final class UnmergedSums {
         return openSums;
     }
 
-    void closeRangeIfFull(long position) {
+    /** Bounds the memory of a long backlog. */
+    void encodeSumsIfFull() {
         if (openSums.getKeyCount() >= MAX_KEY_COUNT) {
-            closeRange(position);
+            encodeSums();
         }
+    }
+
+    private void encodeSums() {
+        KeySums sums = openSums.build();
+        boolean isWhole = encodedSums.getKeyCount() == 0 && sums.getKeyCount() <= MAX_KEY_COUNT;
+        encodedSums = isWhole ? new KeyRangeSums(List.of(sums)) : encodedSums.add(sums, MAX_KEY_COUNT);
+        openSums = new KeySumsBuilder();
     }
 
     void closeRange(long position) {
         if (position > openPosition) {
-            rangeByStartPosition.put(openPosition, new Range(position, openSums.build()));
-            openSums = new KeySumsBuilder();
+            encodeSums();
+            rangeByStartPosition.put(openPosition, new Range(position, encodedSums));
+            encodedSums = KeyRangeSums.EMPTY;
             openPosition = position;
         }
     }
 
     /** Extends the empty {@code report} over as many closed ranges as it can hold. */
-    void fillReport(Report.Builder report) {
+    void fillReport(Report.Builder report, Fragment staged) {
         for (Range range :
                 rangeByStartPosition.tailMap(report.getStartPosition()).values()) {
             int keyCount = report.getSums().getKeyCount();
-            if (keyCount >= MAX_KEY_COUNT) {
+            if (keyCount > 0 && keyCount + range.sums().getKeyCount() > MAX_KEY_COUNT) {
                 return;
             }
-            report.setEndPosition(range.endPosition())
-                    .setSums(keyCount == 0 ? range.sums() : addSums(report.getSums(), range.sums()));
+            report.setEndPosition(range.endPosition());
+            if (range.sums().ranges().size() > 1) {
+                List<Report> fragments = range.sums().createReports(Report.getDefaultInstance());
+                report.mergeFrom(fragments.get(
+                        KeyRangeSums.getNextFragmentIndex(fragments.getFirst().getFragment(), staged)));
+                return;
+            }
+            KeySums sums = range.sums().ranges().getFirst();
+            report.setSums(keyCount == 0 ? sums : addSums(report.getSums(), sums));
         }
     }
 

@@ -113,6 +113,9 @@ public final class Ledger implements StateMachine<CommandResult> {
             reply.setFormatVersion(FormatVersion.CURRENT)
                     .setAppliedDirective(session.getDirectives().getAppliedNumber());
         }
+        if (!session.getFragments().getReports().isEmpty()) {
+            reply.setStagedFragment(session.getFragments().getLastFragment());
+        }
         StoreSeed seed = shard.rebuilds.findSeed(session);
         if (seed != null) {
             reply.setSeed(seed);

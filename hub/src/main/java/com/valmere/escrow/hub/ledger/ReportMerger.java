@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
@@ -15,6 +16,7 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -57,7 +59,9 @@ record ReportMerger(
         if (!defect.isEmpty()) {
             return Results.ofConflict(defect);
         }
-        long growthBytes = quotas.estimateGrowthBytes(report, session);
+        List<Report> reports = new ArrayList<>(session.getFragments().listPredecessors(report));
+        reports.add(report);
+        long growthBytes = quotas.estimateGrowthBytes(reports, session);
         String excess = quotas.findExcess(session, growthBytes);
         if (!excess.isEmpty()) {
             if (session.isLive()) {
@@ -65,7 +69,12 @@ record ReportMerger(
             }
             return Results.ofConflict(excess);
         }
-        session.stageReport(report);
+        if (KeyRangeSums.hasNextFragment(report)) {
+            session.getFragments().setReports(reports);
+            return Results.ofOk();
+        }
+        session.getFragments().setReports(List.of());
+        reports.forEach(session::stageReport);
         session.reserveMemory(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
@@ -125,7 +134,9 @@ record ReportMerger(
     }
 
     private static boolean isAcceptable(Report report, Session session) {
-        return startsAtCursor(report, session) && (report.getIsPartial() || isUnfenced(report, session));
+        return startsAtCursor(report, session)
+                && session.getFragments().accepts(report)
+                && (report.getIsPartial() || isUnfenced(report, session));
     }
 
     private static boolean startsAtCursor(Report report, Session session) {

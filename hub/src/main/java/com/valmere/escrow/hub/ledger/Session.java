@@ -29,6 +29,7 @@ final class Session implements Holder {
     private final DirectiveQueue directives;
     private final BitSet sharedItems = new BitSet();
     private final BitSet recountItems = new BitSet();
+    private final StagedFragments fragments = new StagedFragments();
     private final List<Report> stagedReports = new ArrayList<>();
 
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
@@ -63,6 +64,10 @@ final class Session implements Holder {
     @Override
     public BitSet getSharedItems() {
         return sharedItems;
+    }
+
+    StagedFragments getFragments() {
+        return fragments;
     }
 
     DirectiveQueue getDirectives() {
@@ -326,6 +331,7 @@ final class Session implements Holder {
                 .setReservedSizeBytes(reservedSizeBytes)
                 .setSharedItems(UnsafeByteOperations.unsafeWrap(sharedItems.toByteArray()))
                 .addAllStagedReports(stagedReports)
+                .addAllStagedFragments(fragments.getReports())
                 .addAllPendingDirectives(directives.getPending())
                 .build();
     }
@@ -355,6 +361,7 @@ final class Session implements Holder {
         hasStockRecords = image.getHasStockRecords();
         firstStaleFoundLimit = image.getFirstStaleFoundLimit();
         recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
+        fragments.setReports(image.getStagedFragmentsList());
         stagedReports.addAll(image.getStagedReportsList());
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
     }

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.util.List;
 
 /**
  * Bounds the memory that one store can make a shard use: its staged reports, the accounts and gift cards that it has
@@ -22,23 +23,32 @@ record StoreQuotas(EscrowTable table, Settings settings) {
         return getSizeBytes(action.getSupplierCharge());
     }
 
-    /** Returns what the well-formed {@code report} adds to its store's usage, at most. */
-    long estimateGrowthBytes(Report report, Session session) {
-        long sizeBytes = (long) report.getIntentsCount() * (BALANCE_SIZE_BYTES + DIRECTIVE_SIZE_BYTES);
-        for (SupplierCharge charge : report.getSupplierChargesList()) {
-            sizeBytes += getSizeBytes(charge);
-        }
-        long keyCount = report.getSums().getKeyCount();
-        if (report.getIsPartial()) {
-            sizeBytes += MESSAGE_SIZE_BYTES
-                    + report.getSums().getSerializedSize()
-                    + (long) report.getBorrowsCount() * BORROW_SIZE_BYTES;
+    /** Returns what the well-formed {@code reports} add to their store's usage, at most. */
+    long estimateGrowthBytes(List<Report> reports, Session session) {
+        long sizeBytes = 0;
+        long keyCount = 0;
+        for (Report report : reports) {
+            sizeBytes += getSizeBytes(report);
+            keyCount += report.getSums().getKeyCount();
         }
         // Far from the limit every key counts as unknown, which spares an ordinary report the lookups.
         long maxSizeBytes = sizeBytes + keyCount * BALANCE_SIZE_BYTES;
         return session.getMemoryUsageBytes() + maxSizeBytes <= settings.getStoreMemoryLimitBytes() / 4
                 ? maxSizeBytes
-                : sizeBytes + countUnknownKeys(report) * BALANCE_SIZE_BYTES;
+                : sizeBytes + reports.stream().mapToLong(this::countUnknownKeys).sum() * BALANCE_SIZE_BYTES;
+    }
+
+    private static long getSizeBytes(Report report) {
+        long sizeBytes = (long) report.getIntentsCount() * (BALANCE_SIZE_BYTES + DIRECTIVE_SIZE_BYTES);
+        for (SupplierCharge charge : report.getSupplierChargesList()) {
+            sizeBytes += getSizeBytes(charge);
+        }
+        if (report.getIsPartial()) {
+            sizeBytes += MESSAGE_SIZE_BYTES
+                    + report.getSums().getSerializedSize()
+                    + (long) report.getBorrowsCount() * BORROW_SIZE_BYTES;
+        }
+        return sizeBytes;
     }
 
     /** Returns why the store may not use {@code growthBytes} more, or the empty string. */

@@ -6,9 +6,14 @@ import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Report;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Merging, the fence, intents and retirement. */
@@ -46,6 +51,34 @@ class SessionTest {
         chain.healStore(store);
 
         assertThat(chain.getItem(key).getSold()).isEqualTo(3);
+    }
+
+    @Test
+    void fragmentsAreMergedOnceAndNeverMixedWithThoseOfAnotherSplit() {
+        KeySumsBuilder sums = new KeySumsBuilder();
+        LongStream.range(0, 6).forEach(offset -> sums.addCredited(ACCOUNT + offset, 10));
+        Report complete = store.createReport(Integer.MAX_VALUE);
+        long endPosition = complete.getEndPosition() + 6;
+        Report header = complete.toBuilder().setEndPosition(endPosition).build();
+        List<Report> halves = KeyRangeSums.EMPTY.add(sums.build(), 3).createReports(header);
+        List<Report> thirds = KeyRangeSums.EMPTY.add(sums.build(), 2).createReports(header);
+
+        Stream.of(
+                        halves.get(0),
+                        thirds.get(1),
+                        thirds.get(0),
+                        halves.get(1),
+                        thirds.get(2),
+                        thirds.get(1),
+                        thirds.get(0))
+                .forEach(chain::mergeReport);
+        assertThat(chain.createReply(store).getCursor()).isEqualTo(complete.getStartPosition());
+        chain.mergeReport(thirds.get(2));
+        chain.mergeReport(header.toBuilder().setStartPosition(endPosition).build());
+
+        assertThat(LongStream.range(0, 6)
+                        .map(offset -> chain.getBalance(ACCOUNT + offset).getBalance()))
+                .containsOnly(10L);
     }
 
     @Test

@@ -1,35 +1,59 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.cache.FileCache;
 import com.valmere.escrow.store.state.StoreState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sums the event log while a cut lasts, into reports that the heal sends as they are. A range of the log has one summary
- * for each shard. Once one of them is full, they are sealed in files and the next range begins, so memory does not grow
- * with the cut. Soft state of a node, confined to the event loop.
+ * for each shard, which is split into fragments by key. Once they are full, they are written to files and the next range begins,
+ * so memory does not grow with the cut. Soft state of a node, confined to the event loop.
  */
 public final class BacklogSummarizer {
     static final long NO_SUMMARY = -1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BacklogSummarizer.class);
+    /** The summaries of one range are full at this many reports' worth of keys: about 3 MB, or a day at the peak rate. */
+    private static final int MAX_REPORTS_PER_RANGE = 16;
+
+    /** @param header the report without its sums */
+    private record Summary(Report header, KeyRangeSums sums) {}
+
+    /** @param isSealed whether the summaries are complete, and in files */
+    private record Range(List<Summary> summaries, boolean isSealed) {
+        long getStartPosition() {
+            return summaries.getFirst().header().getStartPosition();
+        }
+
+        long getEndPosition() {
+            return summaries.getFirst().header().getEndPosition();
+        }
+    }
 
     private final NodeContext context;
     private final ReportSettings settings;
     private final FileCache cache;
     private final NavigableSet<Long> sealedStartPositions = new TreeSet<>();
+    /** Null until the backlog is long. */
+    private @Nullable Range openRange;
 
-    /** The last range's summaries, by shard. Empty until the backlog is long. */
-    private List<Report> openSummaries = List.of();
+    /** A shard would discard its fragments of the open range if that range grew. */
+    private boolean hasSentOpenFragment;
 
     private boolean isBuilding;
 
@@ -45,21 +69,30 @@ public final class BacklogSummarizer {
         if (sealedPosition != null) {
             return sealedPosition;
         }
-        if (openSummaries.isEmpty()) {
-            return NO_SUMMARY;
-        }
-        Report open = openSummaries.getFirst();
-        boolean isUsable = open.getStartPosition() >= position && open.getEndPosition() > open.getStartPosition();
-        return isUsable ? open.getStartPosition() : NO_SUMMARY;
+        Range range = openRange;
+        return range != null
+                        && range.getStartPosition() >= position
+                        && range.getEndPosition() > range.getStartPosition()
+                ? range.getStartPosition()
+                : NO_SUMMARY;
     }
 
-    /** Takes a result of {@link #findStartPosition}. If the read fails, that range no longer has summaries. */
-    CompletableFuture<Report> readSummary(long startPosition, int shard) {
+    /**
+     * Returns the fragment that follows {@code staged} in the summary at a result of {@link #findStartPosition}. If the read
+     * fails, that range no longer has summaries.
+     */
+    CompletableFuture<Report> readSummary(long startPosition, int shard, Fragment staged) {
         if (!sealedStartPositions.contains(startPosition)) {
-            return CompletableFuture.completedFuture(openSummaries.get(shard - 1));
+            Summary summary = Objects.requireNonNull(openRange).summaries().get(shard - 1);
+            hasSentOpenFragment |= summary.sums().ranges().size() > 1;
+            return CompletableFuture.completedFuture(
+                    selectFragment(summary.sums().createReports(summary.header()), staged));
         }
         return context.loop()
-                .runInBackground(() -> Report.parseFrom(cache.readFile(getFileName(startPosition, shard))))
+                .runInBackground(() -> selectFragment(
+                        StoreMessage.parseFrom(cache.readFile(getFileName(startPosition, shard)))
+                                .getReportsList(),
+                        staged))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         discardRange(startPosition);
@@ -69,59 +102,75 @@ public final class BacklogSummarizer {
 
     /** Begins the summaries of a partitioned store once its backlog is long, and then keeps them near the log's end. */
     public void extendSummaries(StoreState state) {
-        List<Report> reports =
-                openSummaries.isEmpty() ? createEmptyReports(state.getPartitionPosition()) : openSummaries;
-        long lastPosition = state.getLog().getPosition();
-        int minEventCount =
-                openSummaries.isEmpty() ? settings.maxRegularEventCount() : settings.maxUnstagedEventCount() / 2;
-        if (isBuilding || lastPosition - reports.getFirst().getEndPosition() < minEventCount) {
+        Range range = openRange == null ? createEmptyRange(state.getPartitionPosition()) : openRange;
+        long logPosition = state.getLog().getPosition();
+        int minEventCount = openRange == null ? settings.maxRegularEventCount() : settings.maxUnstagedEventCount() / 2;
+        if (isBuilding || logPosition - range.getEndPosition() < minEventCount) {
             return;
         }
         ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
-        reports.forEach(report -> builder.addReport(report.toBuilder()));
-        openSummaries = reports;
+        range.summaries().forEach(summary -> builder.addReport(summary.header().toBuilder()));
+        long lastPosition = hasSentOpenFragment ? range.getEndPosition() : logPosition;
+        boolean mayFragment = state.isUpgraded();
+        openRange = range;
         isBuilding = true;
         context.loop()
-                .runInBackground(() -> buildSummaries(builder, lastPosition))
+                .runInBackground(() -> extendRange(range, builder.buildReports(lastPosition), mayFragment))
                 .whenComplete((extended, failure) -> {
                     isBuilding = false;
                     if (failure != null) {
                         LOGGER.warn("Cannot sum the backlog before the heal: {}", failure.toString());
                     }
                     // The summaries may have been discarded meanwhile.
-                    if (failure == null && openSummaries.equals(reports)) {
-                        acceptSummaries(extended);
+                    if (failure == null && range.equals(openRange)) {
+                        acceptRange(extended);
                     } else {
-                        discardRange(reports.getFirst().getStartPosition());
+                        discardRange(range.getStartPosition());
                     }
                 });
     }
 
     public void discardSummaries() {
-        openSummaries = List.of();
+        openRange = null;
+        hasSentOpenFragment = false;
         List.copyOf(sealedStartPositions).forEach(this::discardRange);
     }
 
-    /** Runs in the background. Summaries are partial if one is full. */
-    private List<Report> buildSummaries(ReportBuilder builder, long lastPosition) throws IOException {
-        List<Report> summaries = builder.buildReports(lastPosition).stream()
-                .map(Report.Builder::build)
-                .toList();
-        for (Report summary : summaries) {
-            if (summary.getIsPartial()) {
-                cache.writeFile(getFileName(summary.getStartPosition(), summary.getShard()), summary.toByteString());
-            }
+    /** Runs in the background. Seals the range if it is full, or {@code additions} are empty. */
+    private Range extendRange(Range range, List<Report.Builder> additions, boolean mayFragment) throws IOException {
+        List<Summary> summaries = new ArrayList<>();
+        int keyCount = 0;
+        boolean mustSeal = additions.getFirst().getEndPosition() == range.getEndPosition();
+        for (Report.Builder addition : additions) {
+            KeyRangeSums sums = range.summaries()
+                    .get(summaries.size())
+                    .sums()
+                    .add(addition.getSums(), mayFragment ? settings.maxKeyCount() : Integer.MAX_VALUE);
+            Report header = addition.clearSums().setIsPartial(true).build();
+            summaries.add(new Summary(header, sums));
+            keyCount += sums.getKeyCount();
+            mustSeal |= ReportBuilder.hasMaxActionCount(header)
+                    || (!mayFragment && sums.getKeyCount() >= settings.maxKeyCount());
         }
-        return summaries;
+        if (!mustSeal && keyCount < MAX_REPORTS_PER_RANGE * settings.maxKeyCount()) {
+            return new Range(summaries, false);
+        }
+        for (Summary summary : summaries) {
+            StoreMessage fragments = StoreMessage.newBuilder()
+                    .addAllReports(summary.sums().createReports(summary.header()))
+                    .build();
+            cache.writeFile(
+                    getFileName(range.getStartPosition(), summary.header().getShard()), fragments.toByteString());
+        }
+        return new Range(summaries, true);
     }
 
-    private void acceptSummaries(List<Report> summaries) {
-        Report first = summaries.getFirst();
-        if (first.getIsPartial()) {
-            sealedStartPositions.add(first.getStartPosition());
-            openSummaries = createEmptyReports(first.getEndPosition());
-        } else {
-            openSummaries = summaries;
+    private void acceptRange(Range range) {
+        openRange = range;
+        if (range.isSealed()) {
+            sealedStartPositions.add(range.getStartPosition());
+            openRange = createEmptyRange(range.getEndPosition());
+            hasSentOpenFragment = false;
         }
     }
 
@@ -132,14 +181,18 @@ public final class BacklogSummarizer {
                 .toList());
     }
 
-    private List<Report> createEmptyReports(long position) {
-        return IntStream.rangeClosed(1, context.shardCount())
-                .mapToObj(shard -> Report.newBuilder()
-                        .setShard(shard)
-                        .setStartPosition(position)
-                        .setEndPosition(position)
-                        .build())
-                .toList();
+    private Range createEmptyRange(long position) {
+        Report.Builder header = Report.newBuilder().setStartPosition(position).setEndPosition(position);
+        return new Range(
+                IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(shard -> new Summary(header.setShard(shard).build(), KeyRangeSums.EMPTY))
+                        .toList(),
+                false);
+    }
+
+    private static Report selectFragment(List<Report> fragments, Fragment staged) {
+        return fragments.get(
+                KeyRangeSums.getNextFragmentIndex(fragments.getFirst().getFragment(), staged));
     }
 
     private static String getFileName(long startPosition, int shard) {

@@ -49,6 +49,10 @@ final class ReportBuilder {
         completePosition = endPosition;
     }
 
+    static boolean hasMaxActionCount(Report report) {
+        return report.getIntentsCount() >= MAX_ACTION_COUNT || report.getSupplierChargesCount() >= MAX_ACTION_COUNT;
+    }
+
     /** Adds a report, whose range and contents this builder extends. */
     void addReport(Report.Builder report) {
         Section section = new Section(report, new KeySumsBuilder());

@@ -1,5 +1,7 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.ArrayDeque;
@@ -40,6 +42,7 @@ public final class ReportWindow {
     private long mergedPosition;
     private long ledgerIndex;
     private boolean isCursorKnown;
+    private Fragment stagedFragment = Fragment.getDefaultInstance();
 
     public ReportWindow(long mergedPosition) {
         this.nextStartPosition = mergedPosition;
@@ -57,6 +60,10 @@ public final class ReportWindow {
     /** Returns a Raft index of the shard at which the ledger includes {@link #getMergedPosition}, once that has risen. */
     long getLedgerIndex() {
         return ledgerIndex;
+    }
+
+    public Fragment getStagedFragment() {
+        return stagedFragment;
     }
 
     boolean isCursorKnown() {
@@ -91,12 +98,14 @@ public final class ReportWindow {
 
     public void trackReport(Report report) {
         boolean isProbe = report.getIsPartial() && report.getStartPosition() == report.getEndPosition();
-        int weight = report.getSums().getKeyCount() > MAX_PIPELINED_KEY_COUNT ? MAX_REPORTS_IN_FLIGHT : 1;
+        int weight = report.hasFragment() || report.getSums().getKeyCount() > MAX_PIPELINED_KEY_COUNT
+                ? MAX_REPORTS_IN_FLIGHT
+                : 1;
         if (unanswered.size() == MAX_TRACKED_COUNT) {
             unanswered.removeFirst();
         }
         unanswered.addLast(new SentReport(report, isProbe ? 0 : weight));
-        nextStartPosition = report.getEndPosition();
+        nextStartPosition = KeyRangeSums.hasNextFragment(report) ? report.getStartPosition() : report.getEndPosition();
     }
 
     /** Returns them in sending order, without probes. */
@@ -118,6 +127,7 @@ public final class ReportWindow {
             return Acknowledgement.NONE;
         }
         isCursorKnown = true;
+        stagedFragment = reply.getStagedFragment();
         SentReport answered = unanswered.removeFirst();
         while (answered.sendTimeMs() != reply.getRenewalTimeMs()) {
             answered = unanswered.removeFirst();

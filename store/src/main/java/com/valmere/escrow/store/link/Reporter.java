@@ -246,7 +246,7 @@ final class Reporter {
         sendWhenBuilt(
                 List.of(stream),
                 summarizer
-                        .readSummary(startPosition, stream.shard)
+                        .readSummary(startPosition, stream.shard, stream.window.getStagedFragment())
                         .thenApply(summary -> List.of(header.mergeFrom(summary))));
     }
 

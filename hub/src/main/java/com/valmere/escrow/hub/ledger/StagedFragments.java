@@ -1,0 +1,41 @@
+package com.valmere.escrow.hub.ledger;
+
+import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.wire.Fragment;
+import com.valmere.escrow.protocol.wire.Report;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The fragments of one store's backlog that wait for the last one. They move no cursor, and any other report replaces them. */
+final class StagedFragments {
+    private final List<Report> reports = new ArrayList<>();
+
+    /** Returns the default instance if no fragment waits. */
+    Fragment getLastFragment() {
+        return reports.isEmpty()
+                ? Fragment.getDefaultInstance()
+                : reports.getLast().getFragment();
+    }
+
+    /** Returns false for a fragment that is staged already, or whose predecessor is not. */
+    boolean accepts(Report report) {
+        Fragment fragment = report.getFragment();
+        return !report.hasFragment()
+                || (report.getIsPartial()
+                        && fragment.getIndex() == KeyRangeSums.getNextFragmentIndex(fragment, getLastFragment()));
+    }
+
+    /** Returns the staged fragments that precede {@code report}, which must be accepted. */
+    List<Report> listPredecessors(Report report) {
+        return report.getFragment().getIndex() == 0 ? List.of() : List.copyOf(reports);
+    }
+
+    List<Report> getReports() {
+        return reports;
+    }
+
+    void setReports(List<Report> fragments) {
+        reports.clear();
+        reports.addAll(fragments);
+    }
+}
