@@ -66,3 +66,5 @@ from treating the backup as the whole past. The options were compared by argumen
   printed; a wrong unblock sells a recalled item.
 
 The price is false doubt: a move of the hubs looks like a restore, and so does an overrun of the outage itself.
+
+The resync has since become a case of the [salvage](salvage.md), and a restarted store keeps its outcomes.

@@ -25,6 +25,12 @@ groups:
         annotations:
           summary: '{{ $labels.node }} restarted {{ $value }} times in 30 minutes.'
 
+      - alert: EscrowHistoryForked
+        expr: escrow_raft_preserved_directories > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} preserves writes that its group has lost.'
+
       - alert: EscrowClockWrong
         expr: >
           abs(escrow_store_clock_offset_seconds) > 60

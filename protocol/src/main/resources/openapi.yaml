@@ -408,6 +408,7 @@ paths:
                       properties:
                         epoch: {type: integer, format: int64}
                         applied_directive: {type: integer, format: int64}
+                        applied_directive_epoch: {type: integer, format: int64}
                   stamps:
                     type: array
                     items:

@@ -187,9 +187,9 @@ class OldCopySalvageTest extends SalvageFixture {
         assertRecovered(0);
     }
 
-    /** The writes are: open, at least two fences, merge, the page, merge and restart. The fences count as one. */
+    /** The writes are: fence, merge, the page, merge and restart. A repeated one counts once. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void aSalvageThatIsInterruptedByAPowerLossIsRepeated(int writeCount) throws IOException {
         forkStore(() -> sellItems(1, 1), () -> {
             sellItems(1, 10);
@@ -236,6 +236,68 @@ class OldCopySalvageTest extends SalvageFixture {
                         .get("operations"))
                 .hasSize(1);
         assertThat(listFindings()).hasSize(1);
+    }
+
+    @Test
+    void aSaleThatTheLostBranchVoidedIsNotVoidedAgain() throws IOException {
+        sellItems(1, 1);
+        forkStore(() -> voidSale(1), () -> {});
+        salvageStore();
+
+        assertThatThrownBy(() -> voidSale(1)).hasMessageContaining("original_expired");
+    }
+
+    @Test
+    void aDeliveryWhoseItemOnlyOneBranchKnewCountsOnce() throws IOException {
+        Request delivery =
+                createWrite(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 6))));
+        forkStore(
+                () -> {
+                    callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+                    client.await(delivery);
+                },
+                () -> client.await(delivery));
+
+        salvageStore();
+
+        assertRecovered(0);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(6);
+    }
+
+    @Test
+    void aLostBranchIsMergedAfterAnIdleCopyHasUsedItsPositions() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        List<StoppedLog> lostLogs = new ArrayList<>();
+        forkStore(
+                () -> {
+                    sellItems(1, 10);
+                    lostLogs.addAll(copyLogs());
+                },
+                cut::heal);
+        IntStream.range(0, 2).forEach(_ -> client.awaitAnswer(createSale(100_000)));
+
+        salvage.restartStores(List.of(1), lostLogs);
+
+        assertBalances(11);
+    }
+
+    @Test
+    void aLostBranchThatOnlyTheShardsMergedIsBookedAsAGap() throws IOException {
+        List<SimulatedNetwork.Cut> filters = new ArrayList<>(List.of(blockReports()));
+        forkStore(() -> IntStream.range(0, 20).forEach(_ -> sellItems(1, 1)), () -> {
+            sellItems(1, 100);
+            filters.getFirst().heal();
+            filters.add(blockUploads());
+        });
+        STORE_NODES.forEach(this::destroyNode);
+        filters.getLast().heal();
+
+        rebuildStore(List.of());
+
+        assertCleanAudit();
     }
 
     private void voidSale(long sequence) {

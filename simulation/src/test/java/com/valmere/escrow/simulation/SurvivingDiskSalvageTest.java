@@ -9,13 +9,21 @@ import com.valmere.escrow.directory.DirectoryReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -108,6 +116,136 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         assertThat(supplierRequestCount).isEqualTo(2);
     }
 
+    /** The shelf holds 100, loses 10 on the lost disk, and loses 1 after the rebuild. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCountAppliesAtItsTimeAndNotAtItsNewPosition(boolean isCountSalvaged) throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        postTea("/v1/deliveries", 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea("/v1/sales", 10);
+        if (isCountSalvaged) {
+            postTea("/v1/counts", 90);
+        }
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        rebuildStore(List.of());
+        if (!isCountSalvaged) {
+            postTea("/v1/counts", 90);
+        }
+        postTea("/v1/sales", 1);
+
+        salvage.restartStores(List.of(1), logs);
+
+        assertRecovered(0);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(89);
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/items/tea"))
+                        .get("stock")
+                        .asLong())
+                .isEqualTo(89);
+    }
+
+    /** The lost ledger cancelled the backup's pending grants, and used their numbers again. */
+    @Test
+    void restoredHubsRefuseAStoreThatAppliedOtherDirectivesUnderTheirNumbers() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        for (int i = 0; i < 10; i++) {
+            client.await(new Request(
+                    HUB_NODES,
+                    "POST",
+                    "/v1/items/apple/adjustments",
+                    Map.of("Idempotency-Key", "grant-" + i),
+                    Map.of("quantity", 30, "reason", "test", "allocation", "even")));
+        }
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        callHub("PUT", "/v1/items/apple", Map.of("blocked", true));
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listFindings()).anyMatch(finding -> finding.startsWith("store 1 is ahead of the hubs"));
+
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(0);
+    }
+
+    @Test
+    void aFenceKeepsAGiftCardFromOtherStoresUntilTheMerge() {
+        Map<String, ?> payment = Map.of(
+                "code",
+                postOperation(1, "/v1/gift-cards", Map.of("amount", 100))
+                        .get("code")
+                        .asString(),
+                "amount",
+                70);
+        blockReports();
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "gift_card", payment));
+
+        callHub("POST", "/v1/stores/1/fence", null);
+
+        assertThat(client.awaitAnswer(
+                                createWrite(2, "/v1/sales", Map.of("lines", createLines(1), "gift_card", payment)))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "{}", "{\"page\": \"?\"}", "{\"page\": \"AAAA\"}", "{\"page\": \"\"}"})
+    void aMalformedPageIsRefused(String body) {
+        assertThat(simulator
+                        .await(simulator.getHost(HUB_NODES.getFirst()).sendPost("/v1/stores/1/salvage", body))
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void aPageIsRefusedForAnotherStoreAndOutsideASalvage() {
+        sellItems(1, 1);
+        Map<String, ?> body = Map.of(
+                "page",
+                client.await(Request.ofGet(STORE_NODES, "/v1/logs/current")).get("page"));
+
+        assertThat(List.of(2, 1))
+                .map(store -> client.awaitAnswer(
+                                Request.ofWrite(HUB_NODES, "POST", "/v1/stores/" + store + "/salvage", body))
+                        .status())
+                .containsExactly(400, 409);
+    }
+
+    @Test
+    void aDamagedLogLosesOnlyTheDamagedEntry() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        sellItems(1, 1);
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(10), "reference", "damaged"));
+        sellItems(1, 100);
+        simulator.runFor(1_000);
+        SimulatedDisk disk = simulator.getHost(STORE_NODES.getFirst()).getDisk().copy();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        RaftLog.quarantineFiles(disk, 1);
+        Disk quarantined = disk.openDirectory(RaftLog.QUARANTINE_DIRECTORY).openDirectory("1");
+        for (String name : quarantined.listFiles()) {
+            try (DiskFile file = quarantined.openFile(name)) {
+                int offset = new String(DiskFiles.readAllBytes(file), StandardCharsets.ISO_8859_1).indexOf("damaged");
+                if (offset >= 0) {
+                    file.write(offset, ByteBuffer.allocate(1));
+                }
+            }
+        }
+
+        rebuildStore(List.of(new StoppedLog(
+                "damaged",
+                SurvivingLog.replayDirectory(disk, List.of(quarantined), 1, SHARD_COUNT, LogSettings.DEFAULT))));
+
+        assertBalances(101);
+    }
+
     @Test
     void theDiskOfARetiredStoreIsSalvagedInSeveralPages() {
         cutStore();
@@ -184,6 +322,10 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
                 .losePower();
 
         assertThat(salvage.diagnoseStores(STORES)).map(Diagnosis::hasQuorum).containsExactly(true, false, true);
+    }
+
+    private void postTea(String path, long quantity) {
+        postOperation(1, path, Map.of("lines", List.of(Map.of("sku", "tea", "quantity", quantity))));
     }
 
     private void recoverFromSurvivor(NodeId survivor) throws IOException {

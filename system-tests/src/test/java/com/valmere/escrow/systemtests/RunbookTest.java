@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.cluster.audit.Audit;
+import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.supplier.StandInSupplier;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
@@ -18,22 +20,29 @@ import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Runs the commands of docs/operations.md in order, on one deployment of {@link RunbookHosts}. {@link FirewallCutTest}
- * deploys on hosts with their own networks, and with HTTPS.
+ * Runs the commands of docs/operations.md in order, on one deployment of {@link RunbookHosts}. The extended tests restart
+ * every node after each runbook. {@link FirewallCutTest} deploys on hosts with their own networks, and with HTTPS.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -54,6 +63,7 @@ class RunbookTest {
 
     private static final String SKU = "milk";
     private static final String SCARCE_SKU = "kettle";
+    private static final String RESTART_SKU = "bread";
     private static final String ACCOUNT = "1001";
 
     private StandInSupplier supplier;
@@ -66,7 +76,7 @@ class RunbookTest {
         hosts = new RunbookHosts(directory, supplier.getUrl());
         Files.writeString(
                 directory.resolve("products.csv"),
-                "sku,name,unit,stock\nmilk,Milk,each,1000000\nkettle,Kettle,each,1000\n");
+                "sku,name,unit,stock\nmilk,Milk,each,1000000\nkettle,Kettle,each,1000\nbread,Bread,each,1000\n");
         Files.writeString(directory.resolve("accounts.csv"), "account,points,home_store\n1001,500,1\n");
 
         hosts.runAsOperator(readDeployStep(INIT_STEP));
@@ -75,7 +85,26 @@ class RunbookTest {
         formatAndStart(INITIAL_HOSTS);
         waitForMode(1, "connected");
         assertThat(hosts.runAsOperator(readDeployStep(IMPORT_STEP)))
-                .containsSubsequence("store-1-1", "connected", "2 rows of products", "1 row of accounts");
+                .containsSubsequence("store-1-1", "connected", "3 rows of products", "1 row of accounts");
+    }
+
+    /** A runbook can leave a data directory in a state that only the next start refuses. */
+    @AfterEach
+    void restartAllNodes() throws IOException {
+        if (!Boolean.getBoolean("extended")) {
+            return;
+        }
+        Deployment deployment = hosts.getOperatorDirectory().readDeployment();
+        Collection<Integer> stores = deployment.getStores();
+        stores.forEach(this::waitUntilMerged);
+        long expectedSoldCount = getHubs().getItem(RESTART_SKU).sold() + stores.size();
+        List<String> hostNames = new ArrayList<>(HUB_HOSTS);
+        stores.forEach(store -> hostNames.addAll(store == 1 ? STORE_1_HOSTS : STORE_2_HOSTS));
+        hosts.runOnHosts(hostNames, "systemctl stop escrow.target\nsystemctl start escrow.target");
+        waitUntilAsserted(() -> assertThat(deployment.nodes()).allMatch(client::isConnected));
+        stores.forEach(store -> createTill(store).sellItem(RESTART_SKU, 1).requireSuccess());
+        stores.forEach(this::waitUntilMerged);
+        assertThat(getHubs().getItem(RESTART_SKU).sold()).isEqualTo(expectedSoldCount);
     }
 
     @AfterAll
@@ -161,6 +190,7 @@ class RunbookTest {
         for (String host : backedUpHosts) {
             hosts.runOnHosts(List.of(host), readRunbook("Back up the hubs").getFirst());
         }
+        restartAllNodes();
         waitForMode(1, "connected");
 
         Files.writeString(
@@ -227,6 +257,73 @@ class RunbookTest {
 
     @Test
     @Order(6)
+    void anOldCopyAndAFoundDiskAreSalvaged() {
+        long previousSoldCount = getHubs().getItem(SKU).sold();
+        Till till = createTill(1);
+        changeData(STORE_1_HOSTS, "cp -R /var/lib/escrow/data /var/lib/escrow/old");
+        till.sellItem(SKU, 1).requireSuccess();
+        waitUntilMerged(1);
+        hosts.runOnHosts(HUB_HOSTS, "systemctl stop escrow.target");
+        till.sellItem(SKU, 10).requireSuccess();
+        changeData(
+                STORE_1_HOSTS,
+                "mkdir -p found && mv /var/lib/escrow/data/* found && mv /var/lib/escrow/old/* /var/lib/escrow/data\n"
+                        + readRunbook("Move a whole store or all hubs")
+                                .getFirst()
+                                .strip());
+        till.sellItem(SKU, 100).requireSuccess();
+        hosts.runOnHosts(HUB_HOSTS, "systemctl start escrow.target");
+        waitUntilAsserted(
+                () -> assertThat(Audit.auditHubs(getHubs(), Duration.ZERO).differences())
+                        .singleElement()
+                        .asString()
+                        .contains("escrow store salvage"));
+        assertThat(hosts.runCommand("escrow audit --dir chain").output()).contains("store 1 runs from an old copy");
+        List<String> steps = readRunbook("Salvage a store");
+
+        assertThat(hosts.runAsOperator(steps.getFirst()))
+                .containsSubsequence("old copy", "Plan", "old copy", "Plan", "salvaged from its log");
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + 101);
+        hosts.runAsOperator(steps.getLast().strip() + " found/store-1-3");
+
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + 111);
+        assertThat(hosts.runAsOperator(steps.getFirst() + "escrow audit --dir chain"))
+                .contains("Nothing to salvage", "Audit passed");
+        assertThat(hosts.runCommand("escrow store salvage --dir chain --from backup")
+                        .requireFailure(1))
+                .contains("is not the data directory of a store node");
+    }
+
+    @ParameterizedTest
+    @Order(7)
+    @CsvSource({"s1a, s1b, s1c, Salvage a store, 0", "hub3, hub1, hub2, Restore the hubs, 1"})
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    void aGroupRecoversFromOneSurvivingDisk(
+            String survivor, String firstLost, String secondLost, String lastRunbook, int lastStepIndex)
+            throws IOException {
+        long expectedSoldCount = getHubs().getItem(SKU).sold() + 21;
+        Till till = createTill(1);
+        hosts.destroyHost(firstLost);
+        till.sellItem(SKU, 20).requireSuccess();
+        hosts.destroyHost(secondLost);
+
+        hosts.runOnHosts(
+                List.of(survivor),
+                readRunbook("Recover from one surviving disk").getFirst());
+        installFiles(List.of(firstLost, secondLost));
+        hosts.runOnHosts(
+                List.of(firstLost, secondLost),
+                readDeployStep(START_STEP) + readRunbook("Replace a node").getFirst());
+        hosts.runAsOperator(readRunbook(lastRunbook).get(lastStepIndex));
+
+        till.sellItem(SKU, 1).requireSuccess();
+        waitUntilMerged(1);
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(expectedSoldCount);
+        hosts.runAsOperator("escrow audit --dir chain");
+    }
+
+    @Test
+    @Order(8)
     void aStoreOpensMovesAndCloses() throws IOException {
         long previousSoldCount = getHubs().getItem(SKU).sold();
         hosts.runAsOperator(readRunbook("Open a store").getFirst());
@@ -237,6 +334,7 @@ class RunbookTest {
         getHubs().waitForPropagation();
         Till till = createTill(2);
         till.sellItem(SKU, 3).requireSuccess();
+        restartAllNodes();
 
         hosts.runOnHosts(STORE_2_HOSTS, """
                 systemctl stop escrow.target
@@ -245,6 +343,7 @@ class RunbookTest {
         hosts.runOnHosts(
                 STORE_2_HOSTS, readRunbook("Move a whole store or all hubs").getFirst() + readDeployStep(START_STEP));
         till.sellItem(SKU, 4).requireSuccess();
+        restartAllNodes();
 
         hosts.runAsOperator(readRunbook("Close a store").getFirst());
         assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + 7);
@@ -253,7 +352,7 @@ class RunbookTest {
     }
 
     @Test
-    @Order(7)
+    @Order(9)
     void aLostStoreIsRetired() throws IOException {
         ItemDocument before = getHubs().getItem(SKU);
         assertThat(before.held()).isPositive();
@@ -270,7 +369,7 @@ class RunbookTest {
 
     /** The shortest retention is seven days, so only the simulation's clock lets a test delete history. */
     @Test
-    @Order(8)
+    @Order(10)
     void theAuditPassesFromACheckpoint() {
         assertThat(hosts.runAsOperator(
                         CodeBlocks.readSection("docs/archive.md", "Retention").getFirst()))
@@ -295,6 +394,10 @@ class RunbookTest {
 
     private void formatAndStart(List<String> hostNames) {
         hosts.runOnHosts(hostNames, readDeployStep(FORMAT_STEP) + readDeployStep(START_STEP));
+    }
+
+    private void changeData(List<String> hostNames, String commands) {
+        hosts.runOnHosts(hostNames, "systemctl stop escrow.target\n" + commands + "\nsystemctl start escrow.target");
     }
 
     private void upgradeHosts(List<String> hostNames, SalesLoad load) {

@@ -75,8 +75,9 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings) {
         if (anyShard(
                 later,
                 log,
-                (shard, session) ->
-                        shard.lastDirective() < session.appliedDirective() || shard.cursor() < log.startPosition())) {
+                (shard, session) -> shard.lastDirective() < session.appliedDirective()
+                        || shard.epoch() < session.appliedDirectiveEpoch()
+                        || shard.cursor() < log.startPosition())) {
             return Optional.of("is ahead of the hubs, which were restored from a backup");
         }
         return Optional.empty();

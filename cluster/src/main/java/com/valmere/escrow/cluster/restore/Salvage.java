@@ -60,7 +60,7 @@ public final class Salvage {
             return;
         }
         progressListener.accept("Waiting for the stores' history. The tills still sell.");
-        runAll(stores, client::openStore);
+        runAll(stores, this::requireOpen);
         requireLinks(stores);
         runAll(stores, this::waitUntilUploaded);
         progressListener.accept("Pausing the tills.");
@@ -95,6 +95,18 @@ public final class Salvage {
             }
         });
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
+    }
+
+    /** Also opens the store at restored shards that lack it. */
+    private void requireOpen(int store) {
+        SalvageStatus status = client.findStatus(store).orElse(null);
+        if (status == null) {
+            client.openStore(store);
+        } else if (status.sessions().stream().anyMatch(SalvageStatus.ShardSession::isRetiring)) {
+            throw new CommandException(
+                    "store " + store
+                            + " is closing, so it cannot restart. Stop its nodes, and give their data directories to 'escrow store retire --lost --from'.");
+        }
     }
 
     /** A fence would take the slices of a cut-off store, which goes on selling them. */

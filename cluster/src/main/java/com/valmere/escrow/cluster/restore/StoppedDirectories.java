@@ -3,6 +3,8 @@ package com.valmere.escrow.cluster.restore;
 import com.valmere.escrow.cluster.local.TemporaryCluster;
 import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.log.CorruptLogException;
+import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.log.LogSettings;
@@ -17,6 +19,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads store data directories that no node runs from. A replay writes, so it works on temporary copies. */
 public final class StoppedDirectories implements Closeable {
@@ -38,28 +41,49 @@ public final class StoppedDirectories implements Closeable {
 
     /** Adds the log of {@code dataDirectory}, and those that it preserves. It is left unchanged. */
     public void addDirectory(Path dataDirectory) throws IOException {
-        Disk disk = LocalDisk.open(copyDirectory(dataDirectory.toRealPath()));
+        Path copy = copyDirectory(dataDirectory.toRealPath());
+        Disk disk = LocalDisk.open(copy);
         NodeId owner = DiskSeals.findOwner(disk);
         if (owner == null || owner.role() != NodeId.Role.STORE) {
             throw new IOException(dataDirectory + " is not the data directory of a store node");
         }
-        PreservedDirectories preserved = new PreservedDirectories(disk);
-        for (String name : preserved.listNames()) {
+        for (String name : new PreservedDirectories(disk).listNames()) {
             addLog(
                     dataDirectory.resolve(PreservedDirectories.DIRECTORY, name),
-                    preserved.openDirectory(name),
+                    copy.resolve(PreservedDirectories.DIRECTORY, name),
                     owner.group());
         }
-        addLog(dataDirectory, disk, owner.group());
+        addLog(dataDirectory, copy, owner.group());
     }
 
-    private void addLog(Path source, Disk copy, int store) throws IOException {
+    private void addLog(Path source, Path copy, int store) throws IOException {
         try {
+            List<Disk> quarantinedLogs = quarantineDamagedLogs(copy);
             logs.add(new StoppedLog(
-                    source.toString(), SurvivingLog.replayDirectory(copy, store, shardCount, LogSettings.DEFAULT)));
+                    source + (quarantinedLogs.isEmpty() ? "" : ", which has a damaged log"),
+                    SurvivingLog.replayDirectory(
+                            LocalDisk.open(copy), quarantinedLogs, store, shardCount, LogSettings.DEFAULT)));
         } catch (IOException e) {
             throw new IOException("cannot read " + source + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Does to a damaged Raft log what a start of the node would, and returns all quarantined logs, oldest first. */
+    private static List<Disk> quarantineDamagedLogs(Path copy) throws IOException {
+        Disk disk = LocalDisk.open(copy);
+        try {
+            RaftLog.open(disk, 0).close();
+        } catch (CorruptLogException _) {
+            RaftLog.quarantineFiles(disk, System.currentTimeMillis());
+        }
+        Disk parent = disk.openDirectory(RaftLog.QUARANTINE_DIRECTORY);
+        List<Disk> quarantinedLogs = new ArrayList<>();
+        try (Stream<Path> paths = Files.list(copy.resolve(RaftLog.QUARANTINE_DIRECTORY))) {
+            for (Path path : paths.filter(Files::isDirectory).sorted().toList()) {
+                quarantinedLogs.add(parent.openDirectory(path.getFileName().toString()));
+            }
+        }
+        return quarantinedLogs;
     }
 
     private Path copyDirectory(Path source) throws IOException {

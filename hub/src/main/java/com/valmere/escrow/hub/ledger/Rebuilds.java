@@ -96,7 +96,7 @@ final class Rebuilds {
             StoreRebuild.Builder rebuild = builder.getRebuildsBuilder(lastIndexByStore.get(report.getStore()))
                     .setLastOperation(command.getLastOperation());
             if (reportedEvent.getPosition() == rebuild.getReportedPosition()) {
-                rebuild.setReportedEvent(reportedEvent);
+                rebuild.setReportedEvent(reportedEvent).setHasOtherBranch(command.getHasOtherBranch());
             }
         }
         reopenCorrectedGaps(builder, report.getStore());

@@ -37,6 +37,10 @@ final class ReportValidator implements Consumer<KeySum> {
                 "applied_directive",
                 report.getAppliedDirective());
         checkField(
+                report.getAppliedDirectiveEpoch() <= session.getEpoch(),
+                "applied_directive_epoch",
+                report.getAppliedDirectiveEpoch());
+        checkField(
                 report.getCatalogSize() >= 0 && report.getCatalogSize() <= table.getItemCount(),
                 "catalog_size",
                 report.getCatalogSize());

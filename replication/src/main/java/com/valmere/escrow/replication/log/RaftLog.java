@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftLog implements Closeable {
     public static final String DIRECTORY = "raft-log";
 
-    private static final String QUARANTINE_DIRECTORY = "raft-log-corrupt";
+    public static final String QUARANTINE_DIRECTORY = "raft-log-corrupt";
     /** Exceeds the number of records that a lost disk can have written unheard. */
     private static final long RECORD_NUMBER_GAP = 1L << 24;
 

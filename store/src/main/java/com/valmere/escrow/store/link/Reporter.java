@@ -323,6 +323,7 @@ final class Reporter {
                     .setIsPartial(!session.isLive())
                     .setAcknowledgedPosition(stream.window.getMergedPosition())
                     .setAppliedDirective(session.getAppliedDirective())
+                    .setAppliedDirectiveEpoch(session.getAppliedDirectiveEpoch())
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard))

@@ -36,6 +36,7 @@ public final class EventLog {
     private final List<FilePrefix> expiredFiles = new ArrayList<>();
     private ActiveSegment activeSegment;
     private long activeSinceMs;
+    private long forkedPosition;
 
     /** The number of {@link #expiredFiles} that the last snapshot omits. */
     private int omittedFileCount;
@@ -46,6 +47,7 @@ public final class EventLog {
         this.tills = new Tills(snapshot);
         this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
+        this.forkedPosition = snapshot.getForkedPosition();
         files.retainFiles(listFiles(snapshot));
         SegmentSummary active =
                 sealedSegments.isEmpty() ? SegmentSummary.getDefaultInstance() : sealedSegments.removeLast();
@@ -84,6 +86,12 @@ public final class EventLog {
 
     public @Nullable LogRecord findOutcome(Identity identity) {
         return findRecord(identity, StreamKind.OUTCOMES);
+    }
+
+    /** Like {@link #findOutcome}, but omits an outcome whose voids and returns this log may not all have. */
+    public @Nullable LogRecord findOriginal(Identity identity) {
+        LogRecord record = findOutcome(identity);
+        return record != null && record.getPosition() > forkedPosition ? record : null;
     }
 
     /** Returns the latest accepted void or return of {@code original}. */
@@ -140,8 +148,12 @@ public final class EventLog {
      * Moves the log to the seed's position, and counts the seed's identities as expired.
      *
      * @param retainsOutcomes whether the records so far stay for their retention period, or expire at once
+     * @param isDiverged whether the hubs are known to have events that this log lacks
      */
-    public void restartLog(StoreSeed seed, long retentionTimeMs, boolean retainsOutcomes) {
+    public void restartLog(StoreSeed seed, long retentionTimeMs, boolean retainsOutcomes, boolean isDiverged) {
+        if (retainsOutcomes && (isDiverged || seed.getArchivedPosition() != getPosition())) {
+            forkedPosition = getPosition();
+        }
         try {
             if (!activeSegment.isEmpty()) {
                 sealActiveSegment(retentionTimeMs);
@@ -190,11 +202,13 @@ public final class EventLog {
         omittedFileCount = expiredFiles.size();
         List<SegmentSummary> segments = flushSegments();
         long sinceMs = activeSinceMs;
+        long capturedForkedPosition = forkedPosition;
         Supplier<LogSnapshot.Builder> tillsEncoder = tills.captureSnapshot();
         return () -> tillsEncoder
                 .get()
                 .addAllSegments(segments)
                 .setActiveSinceMs(sinceMs)
+                .setForkedPosition(capturedForkedPosition)
                 .build();
     }
 

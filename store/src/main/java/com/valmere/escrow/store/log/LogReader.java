@@ -54,11 +54,15 @@ public final class LogReader {
 
     /** Returns the stamp of the record at {@code position}, if the log holds it. */
     public Optional<EventStamp> readStamp(long position) throws IOException {
+        return readRecord(position).map(LogReader::createStamp);
+    }
+
+    public Optional<LogRecord> readRecord(long position) throws IOException {
         List<LogRecord> records = new ArrayList<>();
         if (position > getStartPosition() && position <= getEndPosition()) {
             scanRecords(position - 1, position, records::add);
         }
-        return records.stream().findAny().map(LogReader::createStamp);
+        return records.stream().findAny();
     }
 
     /** Returns a text that identifies this log by its last record, for {@code StoreSeed.salvaged_log_ids}. */

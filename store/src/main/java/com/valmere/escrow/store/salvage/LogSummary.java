@@ -2,6 +2,7 @@ package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
  * @param minArchivedPosition the store can continue an archived history that ends here or later
  * @param isDiverged whether the store has found that the hubs have events which its log lacks
  * @param sessions in shard order
- * @param stamps the log's events at the requested positions
+ * @param stamps the log's events at the requested positions, without those from before a restart
  */
 public record LogSummary(
         long position,
@@ -26,7 +27,12 @@ public record LogSummary(
         boolean isDiverged,
         List<SessionSummary> sessions,
         List<Stamp> stamps) {
-    public record SessionSummary(long epoch, long appliedDirective) {}
+    public record SessionSummary(long epoch, long appliedDirective, long appliedDirectiveEpoch) {
+        static SessionSummary of(Session session) {
+            return new SessionSummary(
+                    session.getEpoch(), session.getAppliedDirective(), session.getAppliedDirectiveEpoch());
+        }
+    }
 
     public record Stamp(long position, int fingerprint, long recordedAtMs) {}
 
@@ -42,11 +48,10 @@ public record LogSummary(
                 state.isSealed(),
                 state.getDivergence().getLastPosition() > 0,
                 IntStream.rangeClosed(1, state.getShardCount())
-                        .mapToObj(shard -> new SessionSummary(
-                                state.getSession(shard).getEpoch(),
-                                state.getSession(shard).getAppliedDirective()))
+                        .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))
                         .toList(),
                 stamps.stream()
+                        .filter(stamp -> stamp.getPosition() > startPosition)
                         .map(stamp -> new Stamp(stamp.getPosition(), stamp.getFingerprint(), stamp.getRecordedAtMs()))
                         .toList());
     }

@@ -69,10 +69,17 @@ public final class SurvivingLog {
      */
     public static SurvivingLog replayDirectory(Disk disk, int store, int shardCount, LogSettings settings)
             throws IOException {
+        return replayDirectory(disk, List.of(), store, shardCount, settings);
+    }
+
+    /** Also replays the intact entries of the directory's {@code quarantinedLogs}. */
+    public static SurvivingLog replayDirectory(
+            Disk disk, List<Disk> quarantinedLogs, int store, int shardCount, LogSettings settings) throws IOException {
         LogFiles files = new LogFiles(disk.openDirectory(Replica.STATE_DIRECTORY), settings, _ -> {});
         StoreStateMachine stateMachine = new StoreStateMachine(store, shardCount, files);
         try (StoppedReplica replica = new StoppedReplica(disk)) {
             replica.replayLog(stateMachine);
+            replica.replayIntactEntries(stateMachine, quarantinedLogs);
             return new SurvivingLog(store, stateMachine.getState());
         } catch (CorruptStateException e) {
             throw new IOException(e.getMessage(), e);
@@ -121,7 +128,12 @@ public final class SurvivingLog {
     List<EventStamp> readStamps(List<Long> positions) throws IOException {
         List<EventStamp> stamps = new ArrayList<>();
         for (long position : positions) {
-            reader.readStamp(position).ifPresent(stamps::add);
+            EventStamp stamp = reader.readStamp(position).orElse(null);
+            if (stamp != null) {
+                stamps.add(stamp.toBuilder()
+                        .setLastOperationPosition(findLastOperationPosition(position))
+                        .build());
+            }
         }
         return stamps;
     }
@@ -149,6 +161,15 @@ public final class SurvivingLog {
     private boolean hasItem(long key) {
         return Keys.getItemIndex(key, itemCountByShard.length)
                 < itemCountByShard[Keys.getShard(key, itemCountByShard.length) - 1];
+    }
+
+    private long findLastOperationPosition(long lastPosition) throws IOException {
+        for (long position = lastPosition; ; position--) {
+            LogRecord record = reader.readRecord(position).orElse(null);
+            if (record == null || RequestCodec.decodeAccepted(record).isPresent()) {
+                return record == null ? 0 : position;
+            }
+        }
     }
 
     private List<LogRecord> readRecords(long afterPosition, long lastPosition) throws IOException {

@@ -35,7 +35,7 @@ final class Directives {
         Session session = state.getSession(batch.getShard());
         for (Directive directive : batch.getDirectivesList()) {
             if (continuesCatalog(batch.getShard(), directive)
-                    && session.admitDirective(batch.getEpoch(), directive.getNumber())) {
+                    && session.admitDirective(batch.getEpoch(), directive.getNumber(), state.isUpgraded())) {
                 applyDirective(batch.getShard(), session, directive);
             }
         }

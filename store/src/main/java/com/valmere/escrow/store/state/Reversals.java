@@ -27,7 +27,7 @@ final class Reversals {
     Reversals(StoreState state, Identity originalIdentity) {
         this.state = state;
         this.identity = originalIdentity;
-        this.original = state.getLog().findOutcome(originalIdentity);
+        this.original = state.getLog().findOriginal(originalIdentity);
         this.lastReversal = state.getLog().findLastReversal(originalIdentity);
     }
 

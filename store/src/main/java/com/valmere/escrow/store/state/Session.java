@@ -31,6 +31,7 @@ public final class Session {
     private long epochStartPosition;
     private long partitionPosition;
     private long appliedDirective;
+    private long appliedDirectiveEpoch;
     private long mergedPosition;
     private boolean isRetired;
     private OptionalLong retirementPosition;
@@ -41,6 +42,7 @@ public final class Session {
         this.epochStartPosition = snapshot.getEpochStartPosition();
         this.partitionPosition = snapshot.getPartitionPosition();
         this.appliedDirective = snapshot.getAppliedDirective();
+        this.appliedDirectiveEpoch = snapshot.getAppliedDirectiveEpoch();
         this.mergedPosition = snapshot.getMergedPosition();
         this.soldOutMarkers = new SoldOutMarkers(snapshot);
         this.blockedKeys = new LongOpenHashSet(snapshot.getBlockedKeysList());
@@ -73,6 +75,11 @@ public final class Session {
 
     public long getAppliedDirective() {
         return appliedDirective;
+    }
+
+    /** Returns the epoch in which the last directive was applied, or 0 if that was in version 1. */
+    public long getAppliedDirectiveEpoch() {
+        return appliedDirectiveEpoch;
     }
 
     /** Returns a lower bound of the position that the shard has merged. */
@@ -119,10 +126,11 @@ public final class Session {
     }
 
     /** Counts a directive as applied, and returns true, if it is the next one and the fence has not cancelled it. */
-    boolean admitDirective(long directiveEpoch, long number) {
+    boolean admitDirective(long directiveEpoch, long number, boolean isUpgraded) {
         boolean isAdmitted = isLive() && directiveEpoch == epoch && number == appliedDirective + 1;
         if (isAdmitted) {
             appliedDirective = number;
+            appliedDirectiveEpoch = isUpgraded ? epoch : 0;
         }
         return isAdmitted;
     }
@@ -154,6 +162,7 @@ public final class Session {
                 .setEpochStartPosition(epochStartPosition)
                 .setPartitionPosition(partitionPosition)
                 .setAppliedDirective(appliedDirective)
+                .setAppliedDirectiveEpoch(appliedDirectiveEpoch)
                 .setMergedPosition(mergedPosition)
                 .setIsRetired(isRetired);
         retirementPosition.ifPresent(scalars::setRetirementPosition);

@@ -267,7 +267,7 @@ public final class StoreState {
 
     /** Returns a state without slices or items that continues at {@code newSeed}. It takes over the log. */
     StoreState restartFrom(StoreSeed newSeed) {
-        log.restartLog(newSeed, retentionTimeMs, isUpgraded());
+        log.restartLog(newSeed, retentionTimeMs, isUpgraded(), divergence.getLastPosition() > 0);
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
                 .addAllPendingDeliveryLines(newSeed.getPendingDeliveryLinesList());

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 public final class RunbookHosts implements AutoCloseable {
     private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
     private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
-    private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|\\w+\\.csv)\\b");
+    private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|found|\\w+\\.csv)\\b");
     private static final Pattern NEEDS_ROOT = Pattern.compile("^useradd |/opt/escrow(?!/bin)");
     private static final int PORTS_PER_HOST = 4;
 

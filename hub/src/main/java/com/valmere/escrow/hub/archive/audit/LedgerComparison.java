@@ -75,6 +75,7 @@ final class LedgerComparison {
     /** Returns whether the shard may have merged operations that the history lacks: later ones, or another branch's. */
     private static boolean hasLostOperations(StoreRebuild rebuild) {
         return rebuild.getReportedPosition() > rebuild.getSeed().getArchivedPosition()
+                || rebuild.getHasOtherBranch()
                 || rebuild.getCorrectedPosition() > 0;
     }
 

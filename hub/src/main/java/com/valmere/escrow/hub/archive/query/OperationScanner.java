@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.archive.query;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.ledger.Generations;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds operations in the extents of one store. Blocking and thread-safe. */
@@ -143,6 +145,20 @@ public final class OperationScanner {
             }
         }
         return List.of();
+    }
+
+    /** Passes on all from the first block that reaches {@code timeMs}. Salvaged operations can make a later block older. */
+    public void scanSince(List<Extent> extents, long timeMs, Consumer<RecordedOperation> consumer) throws IOException {
+        boolean hasReachedTime = false;
+        for (Extent extent : extents) {
+            BlockHeader header = storage.readHeader(extent);
+            hasReachedTime |= header.getLastTimeMs() >= timeMs;
+            // The last time of a block that ends with salvaged operations need not be its latest.
+            boolean hasRestart = !Generations.isSameGeneration(header.getAfterPosition(), header.getLastPosition());
+            if (hasReachedTime || hasRestart) {
+                storage.openExtent(extent, 0).forEachRemaining(consumer);
+            }
+        }
     }
 
     /** Returns the operations with these identities. It decodes only blocks whose header admits one of them. */

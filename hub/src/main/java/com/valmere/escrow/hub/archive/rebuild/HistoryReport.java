@@ -45,7 +45,7 @@ final class HistoryReport {
         forEachItem(recorded.foundLines(), 1, keySums::addUnsold);
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Count(List<Line> lines)) {
-            forEachItem(lines, 1, keySums::addCount);
+            addCount(lines);
         } else if (operation instanceof Operation.Delivery delivery) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
         } else if (operation instanceof Operation.AccountSignup signup) {
@@ -53,6 +53,10 @@ final class HistoryReport {
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
             addIntent(recorded.position(), card.key(), card.amount());
         }
+    }
+
+    void addCount(List<Line> lines) {
+        forEachItem(lines, 1, keySums::addCount);
     }
 
     /** Undoes the sums of an operation that the shard has merged. */
@@ -95,23 +99,21 @@ final class HistoryReport {
     }
 
     private void addStockChanges(RecordedOperation recorded, int sign) {
-        int direction = switch (recorded.request().operation()) {
-            case Operation.Sale _, Operation.WriteOff _ -> -1;
-            case Operation.VoidSale _, Operation.Delivery _ -> 1;
-            case Operation.Return saleReturn -> saleReturn.restock() ? 1 : 0;
-            case Operation.Count _, Operation.AccountSignup _, Operation.GiftCardIssue _, Operation.SupplierCharge _ ->
-                0;
-        };
-        if (direction != 0) {
-            forEachItem(recorded.getLines(), sign * direction, keySums::addStockChange);
-            forEachItem(recorded.foundLines(), sign, keySums::addStockChange);
-        }
+        StockChanges.forEachChange(recorded, (key, change) -> {
+            if (hasStockRecord(key)) {
+                keySums.addStockChange(key, sign * change);
+            }
+        });
+    }
+
+    private boolean hasStockRecord(long itemKey) {
+        return hasStockRecords && isOwnKey.test(itemKey);
     }
 
     /** Passes the lines of this shard's items to {@code sum}, if the shard keeps stock records. */
     private void forEachItem(List<Line> lines, int sign, LongLongBiConsumer sum) {
         for (Line line : lines) {
-            if (hasStockRecords && isOwnKey.test(line.itemKey())) {
+            if (hasStockRecord(line.itemKey())) {
                 sum.accept(line.itemKey(), sign * line.quantity());
             }
         }

@@ -76,8 +76,11 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
         if (hasReportedEvent()) {
             return 0;
         }
-        boolean continuesHistory = hasLastOperation() || !hasArchivedOperation();
-        if (!continuesHistory || rebuild.getReportedEvent().getRecordedAtMs() == 0) {
+        boolean isEarlierBranch = page.findStamp(rebuild.getReportedPosition())
+                .filter(stamp ->
+                        stamp.getRecordedAtMs() <= rebuild.getReportedEvent().getRecordedAtMs())
+                .isPresent();
+        if (isEarlierBranch || !continuesHistory() || rebuild.getReportedEvent().getRecordedAtMs() == 0) {
             return Long.MAX_VALUE;
         }
         return hasOtherReportedEvent() && rebuild.getReportedPosition() <= getArchivedPosition()
@@ -110,9 +113,20 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
                 .isPresent();
     }
 
-    private boolean hasArchivedOperation() {
-        long position = rebuild.getLastOperation().getPosition();
-        return position > 0 && Generations.isSameGeneration(position, rebuild.getReportedPosition());
+    /** Returns whether the log and the history have the same last operation before the history's end. */
+    private boolean continuesHistory() {
+        long lastPosition = rebuild.getLastOperation().getPosition();
+        long expectedPosition = isInGeneration(lastPosition) ? lastPosition : 0;
+        return !isInGeneration(getArchivedPosition())
+                || page.findStamp(getArchivedPosition())
+                        .filter(stamp -> stamp.getLastOperationPosition() == expectedPosition
+                                && (expectedPosition == 0 || hasLastOperation()))
+                        .isPresent();
+    }
+
+    /** A generation's first event follows its starting position. */
+    private boolean isInGeneration(long position) {
+        return position > 0 && Generations.isSameGeneration(position - 1, rebuild.getReportedPosition());
     }
 
     private long getArchivedPosition() {

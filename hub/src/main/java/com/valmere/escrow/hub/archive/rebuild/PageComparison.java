@@ -3,16 +3,21 @@ package com.valmere.escrow.hub.archive.rebuild;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compares a page of a surviving log with the store's archived history. The history has an operation if it has the same
@@ -20,8 +25,7 @@ import java.util.stream.Collectors;
  */
 final class PageComparison {
     private final List<RecordedOperation> archivedInRange = new ArrayList<>();
-    private final Set<TillRequest> archivedRequests = new HashSet<>();
-    private final Set<Identity> archivedIdentities = new HashSet<>();
+    private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
     private final List<RecordedOperation> missingOperations = new ArrayList<>();
     private final List<BlockHeader> prunedHeaders = new ArrayList<>();
     private int prunedCount;
@@ -67,7 +71,7 @@ final class PageComparison {
     long countReusedIdentities() {
         return missingOperations.stream()
                 .filter(recorded ->
-                        archivedIdentities.contains(recorded.request().identity()))
+                        archivedByIdentity.containsKey(recorded.request().identity()))
                 .count();
     }
 
@@ -76,13 +80,34 @@ final class PageComparison {
             archivedInRange.add(archived);
         }
         if (identities.contains(archived.request().identity())) {
-            archivedRequests.add(archived.request());
-            archivedIdentities.add(archived.request().identity());
+            archivedByIdentity
+                    .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
+                    .add(archived.request());
         }
     }
 
+    /** A delivery's line is pending on a branch whose catalog lacked its item, so only its quantity is comparable. */
+    private static boolean isSameRequest(TillRequest archived, TillRequest request) {
+        if (archived.operation() instanceof Operation.Delivery first
+                && request.operation() instanceof Operation.Delivery second
+                && first.pendingLines().size() != second.pendingLines().size()) {
+            return listQuantities(first).equals(listQuantities(second));
+        }
+        return archived.equals(request);
+    }
+
+    private static List<Long> listQuantities(Operation.Delivery delivery) {
+        return Stream.concat(
+                        delivery.lines().stream().map(Line::quantity),
+                        delivery.pendingLines().stream().map(PendingLine::quantity))
+                .sorted()
+                .toList();
+    }
+
     private void classifyOperation(RecordedOperation recorded) {
-        if (archivedRequests.contains(recorded.request())) {
+        TillRequest request = recorded.request();
+        if (archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
+                .anyMatch(archived -> isSameRequest(archived, request))) {
             return;
         }
         if (prunedHeaders.stream()

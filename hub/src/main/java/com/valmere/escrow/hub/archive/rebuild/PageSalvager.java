@@ -97,7 +97,8 @@ record PageSalvager(
 
     private Plan createPlan(DecodedPage page, List<MergedBranches> shards, List<Extent> extents) throws IOException {
         PageComparison comparison = new PageComparison(page, storage, extents);
-        List<RecordedOperation> missing = comparison.getMissingOperations();
+        List<RecordedOperation> missing =
+                new PendingLineScanner().dropNeedlessResolutions(comparison.getMissingOperations(), storage, extents);
         int store = page.header().getStore();
         long cursor = shards.getFirst().getSession().getCursor();
         List<StageSalvage> commands = new ArrayList<>();

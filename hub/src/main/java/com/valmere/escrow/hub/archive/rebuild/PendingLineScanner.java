@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Finds the pending delivery lines that a store's archived history leaves unresolved. Blocking; used once. */
 final class PendingLineScanner {
@@ -29,6 +31,30 @@ final class PendingLineScanner {
         }
         return lines.stream()
                 .filter(line -> !resolutions.contains(PendingLines.computeResolutionIdentity(line)))
+                .toList();
+    }
+
+    /**
+     * Returns {@code missingOperations} without the resolutions that would book a line twice: the history may have the same
+     * delivery from a branch that knew the item.
+     */
+    List<RecordedOperation> dropNeedlessResolutions(
+            List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
+            throws IOException {
+        Predicate<RecordedOperation> isResolution =
+                recorded -> recorded.request().identity().till().equals(PendingLine.TILL);
+        if (missingOperations.stream().noneMatch(isResolution)) {
+            return missingOperations;
+        }
+        missingOperations.stream().filter(isResolution.negate()).forEach(this::addOperation);
+        Set<Identity> neededIdentities = findUnresolvedLines(storage, extents).stream()
+                .map(PendingLines::computeResolutionIdentity)
+                .collect(Collectors.toSet());
+        return missingOperations.stream()
+                .filter(isResolution
+                        .negate()
+                        .or(recorded ->
+                                neededIdentities.contains(recorded.request().identity())))
                 .toList();
     }
 

@@ -5,13 +5,16 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,7 +23,15 @@ final class RebuildCommands {
     private final List<MergedBranches> shards;
     private final StoreSeed seed;
     private final long[] mergedPositions;
+
+    /** No store has used the positions after this one, and some shard has not merged them. */
+    private final long salvagedAfterPosition;
+
+    private long previousPosition;
+
     private final List<HistoryReport> reports;
+    private final CountReplay counts = new CountReplay();
+    private final BitSet otherBranchIndexes = new BitSet();
 
     /** {@code shards} are in shard order. {@code seed} lacks its tills. */
     RebuildCommands(List<MergedBranches> shards, StoreSeed seed) {
@@ -29,6 +40,10 @@ final class RebuildCommands {
         this.mergedPositions =
                 shards.stream().mapToLong(RebuildCommands::getMergedPosition).toArray();
 
+        this.salvagedAfterPosition = shards.stream()
+                .filter(MergedBranches::hasUnusedRebuild)
+                .mapToLong(shard -> shard.getSession().getCursor())
+                .reduce(Long.MAX_VALUE, Math::min);
         this.reports = IntStream.rangeClosed(1, shards.size())
                 .mapToObj(shard -> new HistoryReport(shards.get(shard - 1), shard, shards.size()))
                 .toList();
@@ -47,12 +62,15 @@ final class RebuildCommands {
         for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
+        List<Line> stock = counts.computeStock(storage, extents);
+        reports.forEach(report -> report.addCount(stock));
         StoreSeed.Builder fullSeed = seed.toBuilder()
                 .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
         return IntStream.range(0, shards.size())
                 .mapToObj(index -> RebuildStore.newBuilder()
                         .setSeed(fullSeed)
+                        .setHasOtherBranch(otherBranchIndexes.get(index))
                         .setFinalReport(reports.get(index)
                                 .buildReport(shards.get(index).getSession().getCursor(), seed.getPosition())))
                 .toList();
@@ -79,14 +97,33 @@ final class RebuildCommands {
     }
 
     private void addOperation(RecordedOperation recorded) {
+        if (recorded.position() > salvagedAfterPosition) {
+            counts.addSalvaged(recorded);
+        }
         for (int index = 0; index < reports.size(); index++) {
             if (recorded.position() > mergedPositions[index]) {
                 reports.get(index).addEffects(recorded);
             }
+            compareWithCursor(index, recorded);
             // A charge that was queued may have been waiting ever since.
             if (recorded.mode() != Mode.CONNECTED || recorded.position() >= mergedPositions[index]) {
                 reports.get(index).addIfCharge(recorded);
             }
+        }
+        previousPosition = recorded.position();
+    }
+
+    /** Only the two operations next to the cursor decide, so that an earlier jump of the store's clock does not. */
+    private void compareWithCursor(int index, RecordedOperation recorded) {
+        EventStamp cursor = shards.get(index).getCursorEvent();
+        if (cursor.getRecordedAtMs() == 0 || previousPosition >= cursor.getPosition()) {
+            return;
+        }
+        if (recorded.position() <= cursor.getPosition()) {
+            otherBranchIndexes.set(index, recorded.recordedAtMs() > cursor.getRecordedAtMs());
+        }
+        if (recorded.position() >= cursor.getPosition() && recorded.recordedAtMs() < cursor.getRecordedAtMs()) {
+            otherBranchIndexes.set(index);
         }
     }
 }

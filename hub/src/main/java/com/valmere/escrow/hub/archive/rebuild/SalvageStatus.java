@@ -49,6 +49,7 @@ public record SalvageStatus(
             positions.add(shard.getCursorEvent().getPosition());
             for (StoreRebuild rebuild : shard.getRebuildsList()) {
                 positions.add(rebuild.getReportedPosition());
+                positions.add(rebuild.getSeed().getArchivedPosition());
                 positions.add(rebuild.getLastOperation().getPosition());
             }
         }

@@ -58,21 +58,15 @@ final class VoidMatcher {
                 sales.add(missing.request().identity());
             }
         }
-        for (RecordedOperation original : new OperationScanner(storage).findOperations(extents, originals)) {
+        OperationScanner scanner = new OperationScanner(storage);
+        for (RecordedOperation original : scanner.findOperations(extents, originals)) {
             if (original.request().operation() instanceof Operation.Sale sale) {
                 archivedSales.put(original.request().identity(), sale);
                 sales.add(original.request().identity());
                 firstTimeMs = Math.min(firstTimeMs, original.recordedAtMs());
             }
         }
-        // Salvaged operations keep their times, so an old block can follow a new one.
-        boolean isRecent = false;
-        for (Extent extent : extents) {
-            isRecent = isRecent || storage.readHeader(extent).getLastTimeMs() >= firstTimeMs - MAX_CLOCK_SKEW_MS;
-            if (isRecent) {
-                storage.openExtent(extent, 0).forEachRemaining(archived -> addIfVoid(archived, sales));
-            }
-        }
+        scanner.scanSince(extents, firstTimeMs - MAX_CLOCK_SKEW_MS, archived -> addIfVoid(archived, sales));
     }
 
     private void addIfVoid(RecordedOperation archived, Set<Identity> sales) {
