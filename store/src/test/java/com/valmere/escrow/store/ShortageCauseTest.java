@@ -59,6 +59,24 @@ class ShortageCauseTest {
         assertThat(getCause(store.sellItem("milk", 1))).isEqualTo("partitioned");
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, held_elsewhere", "4, exhausted"})
+    void theDenialOfSeveralSalesGivesEachTheCauseOfItsOwnQuantity(int quantity, String expected) {
+        Map<String, Object> request =
+                store.createBody(Map.of("lines", List.of(StoreFixture.createLine("milk", quantity))));
+        CompletableFuture<HttpResponse> sale = store.sendPost(store.getRunningNode(), "/v1/sales", request);
+        store.simulator.runFor(100);
+
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setDenial(ScriptedHubs.createQuantity(milk, 1))
+                        .addDenialBalances(3)
+                        .setCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
+
+        assertThat(getCause(store.await(sale))).isEqualTo(expected);
+    }
+
     @Test
     void aGiftCardWhoseBorrowTimesOutIsNotReportedAsEmpty() {
         Answer refusal = store.postOperation(

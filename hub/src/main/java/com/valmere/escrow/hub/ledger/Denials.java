@@ -36,7 +36,8 @@ final class Denials {
     void denyBorrow(Escrow escrow, Session session, long quantity, long obtainable) {
         if (obtainable > 0 || !(escrow instanceof Item)) {
             long available = Math.max(obtainable, escrow.getExclusive(session));
-            session.getDirectives().addDenial(escrow.getKey(), available, getCause(escrow, quantity));
+            session.getDirectives()
+                    .addDenial(escrow.getKey(), available, escrow.getBalance(), getCause(escrow, quantity));
             return;
         }
         Markers markers =
@@ -46,13 +47,17 @@ final class Denials {
     }
 
     void denyUnknownKey(long key, Session session) {
-        session.getDirectives().addDenial(key, 0, encodeCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
+        session.getDirectives().addDenial(key, 0, 0, encodeCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
     }
 
     void denyLateBorrow(Escrow escrow, Session session, long quantity) {
         long available = Math.min(escrow.getExclusive(session), quantity - 1);
         session.getDirectives()
-                .addDenial(escrow.getKey(), available, encodeCause(ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT));
+                .addDenial(
+                        escrow.getKey(),
+                        available,
+                        escrow.getBalance(),
+                        encodeCause(ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT));
     }
 
     /** Lifts the key's markers if a store could obtain it again, or their cause has changed. */

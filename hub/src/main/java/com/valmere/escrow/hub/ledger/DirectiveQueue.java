@@ -104,12 +104,13 @@ final class DirectiveQueue {
         demotions.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
     }
 
-    void addDenial(long key, long availableQuantity, ShortageCause cause) {
-        addEntry(open -> open.hasDenial() && open.getCause() == cause)
-                .setCause(cause)
-                .getDenialBuilder()
-                .addKeys(key)
-                .addQuantities(availableQuantity);
+    void addDenial(long key, long availableQuantity, long balance, ShortageCause cause) {
+        Directive.Builder directive =
+                addEntry(open -> open.hasDenial() && open.getCause() == cause).setCause(cause);
+        directive.getDenialBuilder().addKeys(key).addQuantities(availableQuantity);
+        if (cause != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
+            directive.addDenialBalances(balance);
+        }
     }
 
     void addSoldOut(long key, ShortageCause cause) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** What waiting sales and prefetches need of each key, with one borrow in flight per key. Soft state of the leader. */
@@ -171,14 +172,13 @@ public final class Borrows {
         Set<Waiter> affected = new LinkedHashSet<>();
         for (Directive directive : directives) {
             getExclusiveIncreases(directive).getKeysList().forEach(key -> handleGrant(key, affected));
-            // A shard of version 1 gives no cause.
-            ShortageCause cause = directive.getCause() == ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED
-                    ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
-                    : directive.getCause();
-            directive.getSoldOut().getKeysList().forEach(key -> handleDenial(key, 0, cause, affected));
+            directive
+                    .getSoldOut()
+                    .getKeysList()
+                    .forEach(key -> handleDenial(key, 0, _ -> getCause(directive), affected));
             KeyQuantities denial = directive.getDenial();
             for (int i = 0; i < denial.getKeysCount(); i++) {
-                handleDenial(denial.getKeys(i), denial.getQuantities(i), cause, affected);
+                handleDenial(denial.getKeys(i), denial.getQuantities(i), getDenialCauses(directive, i), affected);
             }
         }
         affected.forEach(Waiter::retryAttempt);
@@ -202,7 +202,26 @@ public final class Borrows {
         return directive.hasPromotion() ? directive.getPromotion() : directive.getGrant();
     }
 
-    private void handleDenial(long key, long obtainable, ShortageCause cause, Set<Waiter> affected) {
+    /** A shard of version 1 gives no cause. */
+    private static ShortageCause getCause(Directive directive) {
+        return directive.getCause() == ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED
+                ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
+                : directive.getCause();
+    }
+
+    /** Returns the cause for each sale's quantity. The directive's own cause holds for the sum that was borrowed. */
+    private static LongFunction<ShortageCause> getDenialCauses(Directive directive, int index) {
+        if (index >= directive.getDenialBalancesCount()
+                || directive.getCause() == ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT) {
+            return _ -> getCause(directive);
+        }
+        return quantity -> quantity > directive.getDenialBalances(index)
+                ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
+                : ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
+    }
+
+    private void handleDenial(
+            long key, long obtainable, LongFunction<ShortageCause> causeOfQuantity, Set<Waiter> affected) {
         Demand demand = getDemands(key).get(key);
         if (demand == null) {
             return;
@@ -213,7 +232,7 @@ public final class Borrows {
         boolean isSoldOut = !state.getSessionOfKey(key).canBorrow(key);
         demand.needs.forEach((waiter, need) -> {
             if (isSoldOut || (need.isRequested() && need.quantity() > obtainable)) {
-                waiter.recordDenial(key, obtainable, cause);
+                waiter.recordDenial(key, obtainable, causeOfQuantity.apply(need.quantity()));
                 affected.add(waiter);
             }
         });
