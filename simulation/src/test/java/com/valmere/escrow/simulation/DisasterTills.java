@@ -60,7 +60,6 @@ final class DisasterTills {
 
     private void sendOperation(TillOperation operation) {
         operation.body.put("reference", DiskInventory.createReference(operation));
-        model.recordRequest(operation);
         sendRequest(operation);
     }
 
@@ -68,9 +67,10 @@ final class DisasterTills {
         if (!chain.listOpenStores().contains(operation.store)) {
             return;
         }
+        model.recordRequest(operation);
         chain.client.send(Request.ofOperation(operation), answer -> {
             boolean wasAccepted = operation.isAccepted();
-            model.recordOutcome(operation, answer.status(), answer.body());
+            model.recordOutcome(operation, answer.status(), answer.body(), chain.simulator.getTimeMs());
             if (operation.isAccepted() && !wasAccepted) {
                 generator.recordAccepted(operation);
             }

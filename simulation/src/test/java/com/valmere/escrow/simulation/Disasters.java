@@ -22,6 +22,9 @@ final class Disasters {
 
     private static final long MAX_DOWNTIME_MS = 2_000;
 
+    /** Until a peer has recorded a commit, its entry looks unacknowledged, and a fork overwrites it: see docs/replication.md. */
+    private static final long COMMIT_RECORDING_DELAY_MS = 300;
+
     private enum Kind {
         RESTORE_HUBS,
         LOSE_TWO_SHARD_DISKS,
@@ -151,7 +154,7 @@ final class Disasters {
         chain.trace("lose all disks of store " + store);
         ApiClient.getStoreNodes(store).forEach(disks::wipeDisk);
         damage.lostStores.add(store);
-        recordStoreLoss(store);
+        recordStoreLoss(store, 0);
     }
 
     /** Restores either snapshots of the block devices, which no node can notice, or trusted copies of the files. */
@@ -173,7 +176,8 @@ final class Disasters {
     private void rollBackNode(NodeId node, Backup backup) {
         chain.trace("roll back " + node);
         disks.restoreBackup(node, backup, SimulatedDisk::copyBlockDevice);
-        restartAfterLoss(List.of(node));
+        recordStoreLoss(node.group(), COMMIT_RECORDING_DELAY_MS);
+        restartNodes(List.of(node));
     }
 
     /**
@@ -198,22 +202,26 @@ final class Disasters {
     }
 
     private void restartAfterLoss(List<NodeId> nodes) {
-        // A delayed message from before the loss would show every restored node that it is a copy.
-        nodes.forEach(chain.simulator.getNetwork()::resetConnections);
         if (nodes.getFirst().role() == NodeId.Role.STORE) {
-            recordStoreLoss(nodes.getFirst().group());
+            recordStoreLoss(nodes.getFirst().group(), 0);
         } else {
             damage.areHubsRestored = true;
-            IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(disks::recordDiskLoss);
+            IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(store -> disks.recordDiskLoss(store, 0));
         }
+        restartNodes(nodes);
+    }
+
+    private void restartNodes(List<NodeId> nodes) {
+        // A delayed message from before the loss would show every restored node that it is a copy.
+        nodes.forEach(chain.simulator.getNetwork()::resetConnections);
         chain.simulator.runFor(random.nextLong(MAX_DOWNTIME_MS));
         nodes.forEach(chain.cluster::startNodeIfStopped);
     }
 
-    private void recordStoreLoss(int store) {
+    private void recordStoreLoss(int store, long minRaftEntryAgeMs) {
         damage.affectedStores.add(store);
         model.recordRewind(store);
-        disks.recordDiskLoss(store);
+        disks.recordDiskLoss(store, minRaftEntryAgeMs);
     }
 
     private Map<NodeId, Backup> drawBackup() {

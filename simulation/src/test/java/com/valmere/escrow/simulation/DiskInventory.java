@@ -20,17 +20,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds out which operations the disks hold, without the product's recovery code. It searches the bytes of a store's event
+ * Finds out which operations the disks hold, without the product's recovery code. It searches the bytes of a store's Raft logs and event
  * logs for each operation's unique reference. A hub's archive is compressed, so it remembers what each hub node has listed.
  */
 final class DiskInventory {
     private static final Pattern REFERENCE = Pattern.compile("<op ([^<>]+)>");
+    private static final Pattern RAFT_LOG_PATH = Pattern.compile("(.*/)?raft-log/\\d+\\.log");
     private static final Pattern EVENT_LOG_PATH = Pattern.compile("(.*/)?state/\\d+\\.log");
     private static final long READ_TIMEOUT_MS = 100;
 
@@ -88,9 +90,10 @@ final class DiskInventory {
     /** Returns those of {@code operations} that the disk of a running store holds, and no hub. */
     List<TillOperation> listUnarchived(List<TillOperation> operations) {
         readArchives();
-        Set<String> loggedIds = searchEventLogs(chain.listOpenStores().stream().flatMap(this::streamNodeDisks));
+        Predicate<TillOperation> isLogged = searchLogs(
+                chain.listOpenStores().stream().flatMap(this::streamNodeDisks).toList(), 0);
         return operations.stream()
-                .filter(operation -> isLogged(operation, loggedIds) && !isArchived(operation))
+                .filter(operation -> isLogged.test(operation) && !isArchived(operation))
                 .toList();
     }
 
@@ -113,18 +116,32 @@ final class DiskInventory {
         archivedIdsByNode.get(node).clear();
     }
 
-    /** Tells the model which operations of {@code store} are still on a disk. */
-    void recordDiskLoss(int store) {
+    /**
+     * Tells the model which operations of {@code store} are still on a disk.
+     *
+     * @param minRaftEntryAgeMs how long ago an operation must have been answered for its Raft entry alone to count
+     */
+    void recordDiskLoss(int store, long minRaftEntryAgeMs) {
         // Delivers the answers that the destroyed nodes had already sent.
         chain.simulator.runFor(0);
-        Set<String> loggedIds =
-                searchEventLogs(Stream.concat(streamNodeDisks(store), getDetachedDisks(store).stream()));
-        model.recordDiskLoss(store, operation -> isArchived(operation) || isLogged(operation, loggedIds));
+        List<SimulatedDisk> disks = Stream.concat(streamNodeDisks(store), getDetachedDisks(store).stream())
+                .toList();
+        model.recordDiskLoss(store, searchLogs(disks, minRaftEntryAgeMs).or(this::isArchived));
     }
 
-    /** The record of a refusal has the reference too, so a match does not prove that the log holds the acceptance. */
-    private boolean isLogged(TillOperation operation, Set<String> loggedIds) {
-        return loggedIds.contains(operation.getId()) && !model.wasRefused(operation);
+    /**
+     * Returns a test of whether {@code disks} certainly hold an operation's acceptance. A reference also occurs in the event of a
+     * refusal, and in the Raft entry of a repeated request that had no effect.
+     */
+    private Predicate<TillOperation> searchLogs(List<SimulatedDisk> disks, long minRaftEntryAgeMs) {
+        Set<String> eventIds = searchFiles(disks, EVENT_LOG_PATH);
+        Set<String> entryIds = searchFiles(disks, RAFT_LOG_PATH);
+        long lastAnswerTimeMs = chain.simulator.getTimeMs() - minRaftEntryAgeMs;
+        return operation -> !model.wasRefused(operation)
+                && (eventIds.contains(operation.getId())
+                        || (entryIds.contains(operation.getId())
+                                && !model.wasRepeated(operation)
+                                && model.wasAnsweredBy(operation, lastAnswerTimeMs)));
     }
 
     private boolean isArchived(TillOperation operation) {
@@ -136,9 +153,10 @@ final class DiskInventory {
                 .map(node -> chain.simulator.getHost(node).getDisk());
     }
 
-    private static Set<String> searchEventLogs(Stream<SimulatedDisk> disks) {
-        return disks.flatMap(disk -> disk.listAllPaths().stream()
-                        .filter(EVENT_LOG_PATH.asMatchPredicate())
+    private static Set<String> searchFiles(List<SimulatedDisk> disks, Pattern pathPattern) {
+        return disks.stream()
+                .flatMap(disk -> disk.listAllPaths().stream()
+                        .filter(pathPattern.asMatchPredicate())
                         .map(path -> readFile(disk, path)))
                 .flatMap(content -> REFERENCE.matcher(content).results())
                 .map(match -> match.group(1))

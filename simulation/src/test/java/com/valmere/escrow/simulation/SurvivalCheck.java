@@ -33,6 +33,7 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
                         "an overrun has no compensation: %s",
                         record);
                 inspector.checkStoreRecords(key.name());
+                SurvivalModel.checkBookings(key, chain.listOpenStores(), history);
             }
         });
     }

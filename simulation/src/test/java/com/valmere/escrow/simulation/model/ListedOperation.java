@@ -22,6 +22,21 @@ public record ListedOperation(JsonNode json) {
                 : Optional.empty();
     }
 
+    /** Returns the id of the pending delivery that this operation books, if it is such a booking. */
+    Optional<String> findBookedId() {
+        return json.required("till").asString().equals(TillOperation.PENDING_DELIVERY_TILL)
+                ? Optional.of(formatId(json.required("original")))
+                : Optional.empty();
+    }
+
+    boolean hasPendingLine(Key item) {
+        return sumLines(json.path("pending_lines"), item) > 0;
+    }
+
+    int getStore() {
+        return json.required("store").asInt();
+    }
+
     boolean undoesSale() {
         return json.has("voided_sale");
     }

@@ -109,6 +109,7 @@ final class ShardModel {
                     .subMap(start, false, session.getMergedPosition(), true)
                     .values());
         }
+        merged.removeIf(TillOperation::isPendingDelivery);
         return merged;
     }
 

@@ -24,6 +24,9 @@ public final class SurvivalModel implements RunObserver {
     /** The acknowledged operations that a disk still holds. */
     private final Set<TillOperation> survivors = new LinkedHashSet<>();
 
+    private final Map<TillOperation, Long> answerTimesMs = new HashMap<>();
+    private final Set<TillOperation> repeatedOperations = new HashSet<>();
+
     /**
      * An element for each time that the last copy of an operation was destroyed. A report may have included it, so it can be
      * in a balance without being in the history.
@@ -53,10 +56,13 @@ public final class SurvivalModel implements RunObserver {
     public void recordChargeAttempt(TillOperation charge) {}
 
     public void recordRequest(TillOperation operation) {
-        operationsById.put(operation.getId(), operation);
+        if (operationsById.put(operation.getId(), operation) != null) {
+            repeatedOperations.add(operation);
+        }
     }
 
-    public void recordOutcome(TillOperation operation, int status, JsonNode response) {
+    public void recordOutcome(TillOperation operation, int status, JsonNode response, long timeMs) {
+        answerTimesMs.put(operation, timeMs);
         P1.check(status / 100 == 2 || status == 409 || status == 410, "%s got %d %s", operation, status, response);
         if (status == 410) {
             return;
@@ -78,6 +84,14 @@ public final class SurvivalModel implements RunObserver {
 
     public void recordRewind(int store) {
         rewoundStores.add(store);
+    }
+
+    public boolean wasRepeated(TillOperation operation) {
+        return repeatedOperations.contains(operation);
+    }
+
+    public boolean wasAnsweredBy(TillOperation operation, long timeMs) {
+        return answerTimesMs.getOrDefault(operation, Long.MAX_VALUE) <= timeMs;
     }
 
     public boolean wasRefused(TillOperation operation) {
@@ -160,6 +174,16 @@ public final class SurvivalModel implements RunObserver {
                 key,
                 difference,
                 maxDifference);
+    }
+
+    /** Checks that each of {@code openStores} has booked its pending deliveries of {@code item}, which exists. */
+    public static void checkBookings(Key item, List<Integer> openStores, List<ListedOperation> history) {
+        List<String> bookedIds = history.stream()
+                .flatMap(listed -> listed.findBookedId().stream())
+                .toList();
+        history.stream()
+                .filter(listed -> listed.hasPendingLine(item) && openStores.contains(listed.getStore()))
+                .forEach(delivery -> P1.check(bookedIds.contains(delivery.getId()), "%s is not booked", delivery));
     }
 
     public int getLossCount() {
