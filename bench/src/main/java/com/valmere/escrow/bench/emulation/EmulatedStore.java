@@ -36,10 +36,11 @@ public final class EmulatedStore {
     private final EmulatedSlices slices;
     private final EmulatedHistory history;
     private final EmulatedTills tills;
-    private final double salesPerInterval;
+    private final double salesPerMs;
     private @Nullable EmulatedSubscription subscription;
     private NodeId gateway;
     private double dueSaleCount;
+    private long lastSaleTimeMs;
     private long healPosition;
     private boolean isSelling;
     private boolean isCut;
@@ -55,7 +56,8 @@ public final class EmulatedStore {
         this.history = new EmulatedHistory(context);
         this.tills = new EmulatedTills(
                 context, traffic.createSource(store, 0), catalog, slices, observations, this::appendSale);
-        this.salesPerInterval = traffic.stores().getSalesPerSecond(store) * SALE_INTERVAL_MS / 1_000;
+        this.salesPerMs = traffic.stores().getSalesPerSecond(store) / 1_000;
+        this.lastSaleTimeMs = context.loop().getMonotonicTimeMs();
         this.dueSaleCount = context.random().nextDouble();
         this.gateway = NodeId.ofHub(Regions.getDefaultRegion(store), Keys.getHomeShard(store, context.shardCount()));
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
@@ -123,6 +125,7 @@ public final class EmulatedStore {
 
     public void healLink() {
         isCut = false;
+        lastSaleTimeMs = getLoop().getMonotonicTimeMs();
         healPosition = history.getPosition();
     }
 
@@ -155,7 +158,11 @@ public final class EmulatedStore {
         if (tills.hasWaitingSales()) {
             tills.refuseOverdueSales();
         }
-        dueSaleCount += isSelling ? salesPerInterval : 0;
+        // A late timer sells what it missed, so that a busy driver does not lower the rate.
+        long elapsedMs = getLoop().getMonotonicTimeMs() - lastSaleTimeMs;
+        lastSaleTimeMs += elapsedMs;
+        observations.driverLagsMs().recordValue(Math.max(0, elapsedMs - SALE_INTERVAL_MS));
+        dueSaleCount += isSelling ? salesPerMs * (double) elapsedMs : 0;
         tills.sellBaskets((int) dueSaleCount);
         dueSaleCount %= 1;
         sendReports(false);

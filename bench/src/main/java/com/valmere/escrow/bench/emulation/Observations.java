@@ -11,6 +11,7 @@ import org.HdrHistogram.Recorder;
  * @param borrowTimesMs from a borrow to its grant or denial, in connected sessions
  * @param recoveryBorrowTimesMs the same in recovering sessions
  * @param leaseAgesMs the age of each connected session's lease, sampled before each sale
+ * @param driverLagsMs how late the stores' timers ran, which is not caused by the hubs
  * @param lostLeaseCount the connected sessions whose lease lapsed, or that their shard expired, without a cut
  * @param lostRecoveryCount the same of recovering sessions
  * @param timedOutSaleCount the sales that were refused because a borrow was late
@@ -19,6 +20,7 @@ public record Observations(
         Recorder borrowTimesMs,
         Recorder recoveryBorrowTimesMs,
         Recorder leaseAgesMs,
+        Recorder driverLagsMs,
         LongAdder lostLeaseCount,
         LongAdder lostRecoveryCount,
         LongAdder acceptedSaleCount,
@@ -29,6 +31,7 @@ public record Observations(
 
     Observations() {
         this(
+                new Recorder(SIGNIFICANT_DIGITS),
                 new Recorder(SIGNIFICANT_DIGITS),
                 new Recorder(SIGNIFICANT_DIGITS),
                 new Recorder(SIGNIFICANT_DIGITS),
@@ -50,6 +53,7 @@ public record Observations(
             drainBorrowTimes("recovery_borrow", recoveryBorrowTimesMs, consumer);
         }
         consumer.accept("oldest_lease_ms", leaseAgesMs.getIntervalHistogram().getMaxValue());
+        consumer.accept("driver_lag_ms", driverLagsMs.getIntervalHistogram().getMaxValue());
         consumer.accept("expired_sessions", lostLeaseCount.sumThenReset());
         consumer.accept("expired_recoveries", lostRecoveryCount.sumThenReset());
         consumer.accept("allowance_bytes", allowanceSizeBytes.sumThenReset());
