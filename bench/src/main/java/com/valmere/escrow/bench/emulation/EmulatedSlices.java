@@ -96,7 +96,7 @@ final class EmulatedSlices {
         }
         EmulatedSession session = getSession(key);
         if (!session.isLive()) {
-            return shortfall <= (Keys.isItem(key) ? standbyByKey.get(key) : ROAMING_ALLOWANCE)
+            return shortfall <= standbyByKey.get(key) + (Keys.isItem(key) ? 0 : ROAMING_ALLOWANCE)
                     ? coverage
                     : Coverage.SHORT;
         }
@@ -118,7 +118,9 @@ final class EmulatedSlices {
         long key = sale.accountKey();
         getSums(key).addCredited(key, sale.earnPoints());
         if (sale.redeemPoints() > 0) {
-            long spent = takeExclusive(key, sale.redeemPoints());
+            long exclusive = takeExclusive(key, sale.redeemPoints());
+            long spent = Math.min(sale.redeemPoints(), exclusive + standbyByKey.get(key));
+            changeStandby(key, exclusive - spent);
             getSums(key).addSpent(key, spent);
             getSums(key).addOverdraft(key, sale.redeemPoints() - spent);
         }
