@@ -46,7 +46,8 @@ final class ReportBatcher {
         if (isRoutine(routed.getReport())) {
             smallReports.deferMessage(leader, message);
             scheduleRelease();
-        } else if (CommandCosts.isBulk(routed.getReport())) {
+        } else if (routed.getReport().getIsPartial() && CommandCosts.isBulk(routed.getReport())) {
+            // A complete report renews a lease, so it never waits behind history or a snapshot, whatever its size.
             smallReports.flushBatch(leader);
             bulkReports.send(leader, message);
         } else {

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.ReplyBatch;
 import com.valmere.escrow.hub.wire.ReportBatch;
 import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -72,6 +73,16 @@ class GatewayTest {
         sendReports(createReport(4).clearFormatVersion());
 
         assertThat(shardsOfReportBatches).containsExactly(List.of(1), List.of(1, 2), List.of(3), List.of(4));
+    }
+
+    @Test
+    void largeReportIsBulkTrafficOnlyIfItIsPartial() {
+        KeySumsBuilder sums = new KeySumsBuilder();
+        IntStream.range(0, 2_000).forEach(key -> sums.addSpent(key, 1));
+        sendReports(createReport(1).setSums(sums.build()).setIsPartial(true));
+        sendReports(createReport(2).setSums(sums.build()));
+
+        assertThat(shardsOfReportBatches).containsExactly(List.of(2));
     }
 
     @Test
