@@ -3,9 +3,9 @@ package com.valmere.escrow.hub.routing;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.runtime.OverloadedException;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,7 +22,7 @@ final class BulkQueue {
             Supplier<MergePriority> priority,
             CompletableFuture<CommandResult> result) {}
 
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private final List<Entry> entries = new ArrayList<>();
     private final int maxInFlightCost;
     private int queuedCost;
     private int inFlightCost;
@@ -59,12 +59,12 @@ final class BulkQueue {
     /** Passes to {@code log} the commands for which there is room. */
     void admitCommands(Function<LedgerCommand, CompletableFuture<CommandResult>> log) {
         while (!entries.isEmpty()) {
-            Entry entry = Collections.min(
-                    entries, Comparator.comparing(waiting -> waiting.priority().get()));
+            int index = findNextIndex();
+            Entry entry = entries.get(index);
             if (inFlightCost > 0 && inFlightCost + entry.cost() > maxInFlightCost) {
                 return;
             }
-            entries.removeIf(waiting -> waiting.result().equals(entry.result()));
+            entries.remove(index);
             queuedCost -= entry.ownCost();
             inFlightCost += entry.cost();
             log.apply(entry.command()).whenComplete((result, failure) -> {
@@ -76,5 +76,12 @@ final class BulkQueue {
                 }
             });
         }
+    }
+
+    /** Returns the oldest entry of the highest priority. */
+    private int findNextIndex() {
+        List<MergePriority> priorities =
+                entries.stream().map(entry -> entry.priority().get()).toList();
+        return priorities.indexOf(Collections.min(priorities));
     }
 }
