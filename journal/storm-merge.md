@@ -61,9 +61,27 @@ shrinks their slices in every store. On 60 real stores, 1.7% of the recovered st
 An epoch's first report now counts towards the daily demand only. With that and a day of learned demand in the benchmark,
 the share fell below 0.1%.
 
-## What is left
+## What was left
 
 The roofline is one cache miss for each dependent step of an entry, about 300 ns, or 2 s a shard, plus the 20% of the loop that
 the other stores take. The remaining distance is mostly the claims and their recalls, and the idle quarter of each round.
 Keeping an account's roaming allowance out of its home store's slice would remove most claims, but a member could then
 not spend the whole balance at home in a cut.
+
+## With stock records and a reserve of points
+
+`StormMergeTest` runs one shard of eight alone: `-Dstorm.stores=1800 -Dstorm.rounds=3`, with G1 and the optimizing compiler. A round is 300
+synthetic backlogs with 6.7 million entries. The machine was saturated, so these CPU times vary by a factor of two between runs.
+
+| Change, cumulative | ns an entry, by round |
+|---|---|
+| [500 points in the pool](points.md) | 504, 459, 358 |
+| An index of one long a key, probed in a batch; rows decoded from one array; a bit set for pass requests | 415, 394, 325 |
+
+The kernel's roofline is 60 to 70 ns, so this is five times above it. The profile has the rest: 27% waits for memory in the batched loads, 22% applies
+sums through paged copy-on-write rows, 11% recalls spent points from home stores, 10% decodes (twice, because a report is validated first), and 7% repeats
+the lookup. Rows inline in the hash table would save one of an account's two cache misses. They are not built, because a row's index is a gift card's public id and
+the cursor of the lists, and would need a second table.
+
+A backlog is now split by key, in fragments that move no cursor until the last. Two nodes may split one range differently, so fragments carry a checksum
+of their set. Raising the limit of a report in proportion to 1/shards would have been ten lines, but a flapping slow link might then never complete one.

@@ -10,16 +10,13 @@ import com.valmere.escrow.hub.ledger.table.Item;
  */
 record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock) {
     /** This part of each store's share, rounded down, stays in the pool, for borrows and for a store that opens later. */
-    private static final int RESERVE_DIVISOR = Integer.getInteger("tune.reserve", 32);
-    /** A store that sells one unit of an item probably has about this many more on its shelf. */
-    private static final double SHELF_UNITS_PER_SOLD_UNIT = Integer.getInteger("tune.shelf", 2);
-
-    private static final boolean RATION_ALL = Boolean.getBoolean("tune.ration");
+    private static final int RESERVE_DIVISOR = 32;
+    /** Each unit that a store sells raises its share by about this many, until demand outweighs the even split. */
+    private static final double UNITS_PER_SOLD_UNIT = 2;
 
     /** Returns whether {@link RationingPolicy} sizes the item's slices. Commands of version 1 ration every item. */
     boolean isRationed(Item item) {
-        return RATION_ALL
-                || settings.isVersion1()
+        return settings.isVersion1()
                 || item.isLaunch()
                 || (item.getUnassigned() > item.getLocated()
                         && rationing.sellOutDetector().isFlashSale(item));
@@ -51,7 +48,7 @@ record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Settings s
         }
         // The split starts even, and follows demand as sales accumulate. No term depends on the speed of trading.
         double budget = (double) getBudget(item);
-        double priorUnits = budget / SHELF_UNITS_PER_SOLD_UNIT;
+        double priorUnits = budget / UNITS_PER_SOLD_UNIT;
         double units = item.getDemand().getUnits(session) + priorUnits / sessions.getOpenStoreCount();
         return (long) (budget * units / (item.getDemand().getTotal() + priorUnits));
     }

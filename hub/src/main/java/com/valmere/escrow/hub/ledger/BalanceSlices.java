@@ -9,7 +9,7 @@ import java.util.List;
  * unreachable, and a redemption in a cut opens no claim. journal/points.md compares the alternatives.
  */
 record BalanceSlices(Sessions sessions, Grants grants, Recalls recalls, WatchedKeys watchedKeys, int shardCount) {
-    private static final long POOL_RESERVE_POINTS = Long.getLong("tune.points", 500);
+    private static final long POOL_RESERVE_POINTS = 500;
     /** Bounds the memory that account slices take on a store node. */
     private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
 

@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
 final class Rebalancer {
     private static final int STORE_VISITS_PER_TICK = 30_000;
     /** A store is low when it lacks more than this fraction of its plan. */
-    private static final int LOW_DIVISOR = Integer.getInteger("tune.low", 4);
+    private static final int LOW_DIVISOR = 4;
 
     private record Request(int itemIndex, long ledgerIndex) {}
 

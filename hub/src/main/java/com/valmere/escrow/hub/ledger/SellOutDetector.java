@@ -13,7 +13,7 @@ final class SellOutDetector {
     /** One sale of a slow seller with a few units is no rate. */
     private static final double MIN_REPORT_COUNT = 20;
 
-    private static final double MIN_SHARE_OF_FAST_REPORTS = Integer.getInteger("tune.share", 25) / 100.0;
+    private static final double MIN_SHARE_OF_FAST_REPORTS = 0.25;
 
     private final LedgerClock clock;
     /** The reported sales of fast items in about the last minute. */

@@ -12,18 +12,12 @@ import java.util.function.IntToLongFunction;
  */
 final class SlicePlan {
     /** Live slices stay within this multiple of the balance, so that a sold-out item leaves no standby behind. */
-    private static final int MAX_BALANCE_MULTIPLE = Integer.getInteger("tune.multiple", 2);
+    private static final int MAX_BALANCE_MULTIPLE = 2;
     /** Nearly every line is at most this many units, so a store with as many rarely borrows, whatever its record says. */
-    private static final int MIN_EXCLUSIVE_LINE_COUNT = Integer.getInteger("tune.floor", 5);
+    private static final int MIN_EXCLUSIVE_LINE_COUNT = 5;
 
-    private static final int ABOVE = Integer.getInteger("tune.above", 99);
-    private static final int POOL = Integer.getInteger("tune.pool", 1 << 30);
-    private static final boolean BY_RECORD = Boolean.getBoolean("tune.byrecord");
     /** A stock record is rarely too low by more. */
-    private static final int MAX_MARGIN_LINE_COUNT = Integer.getInteger("tune.margin", 6);
-
-    /** A larger slice rarely runs out in a cut, and its margin would only use up the limit that a reclaim needs. */
-    private static final int MAX_LEVEL_LINE_COUNT = Integer.getInteger("tune.level", 18);
+    private static final int MAX_MARGIN_LINE_COUNT = 6;
 
     final List<Session> stores;
     final long[] slices;
@@ -65,8 +59,7 @@ final class SlicePlan {
     }
 
     static long getMaxSlice(long entitlement, long lineQuantity) {
-        return Math.clamp(
-                MAX_LEVEL_LINE_COUNT * lineQuantity, entitlement, entitlement + MAX_MARGIN_LINE_COUNT * lineQuantity);
+        return entitlement + MAX_MARGIN_LINE_COUNT * lineQuantity;
     }
 
     static long getMaxExclusive(long entitlement, long lineQuantity) {
@@ -99,22 +92,7 @@ final class SlicePlan {
 
     private void planExclusiveParts(long[] entitlements) {
         long budget = item.getPool() + Arrays.stream(currentExclusiveParts).sum();
-        budget -= budget / POOL;
-        long[] floors = createColumn(i -> Math.min(
-                slices[i],
-                Math.min(entitlements[i] + ABOVE * lineQuantities[i], MIN_EXCLUSIVE_LINE_COUNT * lineQuantities[i])));
-        long[] caps = createColumn(i -> Math.max(floors[i], Math.min(slices[i], entitlements[i])));
-        if (BY_RECORD) {
-            budget = WaterFill.raise(exclusiveParts, floors, currentExclusiveParts, budget);
-            long missing =
-                    Arrays.stream(caps).sum() - Arrays.stream(exclusiveParts).sum();
-            double share = Math.clamp((double) budget / Math.max(1, missing), 0, 1);
-            for (int i = 0; i < caps.length; i++) {
-                long quantity = (long) (share * (caps[i] - exclusiveParts[i]));
-                exclusiveParts[i] += quantity;
-                budget -= quantity;
-            }
-        }
+        long[] caps = createColumn(i -> Math.min(slices[i], getMaxExclusive(entitlements[i], lineQuantities[i])));
         WaterFill.raise(exclusiveParts, caps, currentExclusiveParts, budget);
     }
 
