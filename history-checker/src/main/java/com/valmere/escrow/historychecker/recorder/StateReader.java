@@ -43,9 +43,10 @@ final class StateReader {
     /** Reads the store's slices, the hubs' record of them, and the balances of its share of the gift cards. */
     ObjectNode readStoreState(int store) {
         ObjectNode state = Json.createObject();
-        state.set("slices", readItemField(store, "slice_if_cut"));
-        state.set("exclusive", readItemField(store, "slice"));
-        state.set("stock", readItemField(store, "stock"));
+        List<JsonNode> items = readItems(store);
+        state.set("slices", indexBySku(items.stream(), "slice_if_cut"));
+        state.set("exclusive", indexBySku(items.stream(), "slice"));
+        state.set("stock", indexBySku(items.stream(), "stock"));
         state.set("held", readHubField(store, "slices", "held"));
         state.set("hub_stock", readHubField(store, "stock", "stock"));
         ObjectNode giftCards = state.putObject("gift_cards");
@@ -60,8 +61,9 @@ final class StateReader {
 
     /** Whether the store's slices and stock records equal the hubs' record of them. */
     boolean matchesHubs(int store) {
-        return readItemField(store, "slice_if_cut").equals(readHubField(store, "slices", "held"))
-                && readItemField(store, "stock").equals(readHubField(store, "stock", "stock"));
+        List<JsonNode> items = readItems(store);
+        return indexBySku(items.stream(), "slice_if_cut").equals(readHubField(store, "slices", "held"))
+                && indexBySku(items.stream(), "stock").equals(readHubField(store, "stock", "stock"));
     }
 
     boolean hasPendingDeliveries(int store) {
@@ -75,15 +77,13 @@ final class StateReader {
                 .orElseThrow();
     }
 
-    /** Returns, by sku, the nonzero values of a field of the catalog's items at the store. */
-    private ObjectNode readItemField(int store, String field) {
-        return indexBySku(
-                workload.catalog.listSkus(ItemClass.values()).stream()
-                        .map(sku -> fetchBody(pickNode(store), "/v1/items/" + sku)),
-                field);
+    private List<JsonNode> readItems(int store) {
+        return workload.catalog.listSkus(ItemClass.values()).stream()
+                .map(sku -> fetchBody(pickNode(store), "/v1/items/" + sku))
+                .toList();
     }
 
-    /** Returns the same from the hubs' list {@code /v1/stores/STORE/collection}. */
+    /** Returns, by sku, the nonzero values of a field in the hubs' list {@code /v1/stores/STORE/collection}. */
     private ObjectNode readHubField(int store, String collection, String field) {
         List<String> skus = workload.catalog.listSkus(ItemClass.values());
         return indexBySku(
