@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,8 +79,7 @@ record DisasterChecks(History history, MergedHistory merged, Report report) {
     }
 
     private void checkFeed() {
-        Map<Identity, List<JsonNode>> entriesByIdentity = history.listSuccesses(Kind.FEED_READ).stream()
-                .flatMap(page -> Json.getList(page.response(), "entries").stream())
+        Map<Identity, List<JsonNode>> entriesByIdentity = listConsumedEntries().stream()
                 .filter(entry -> Json.getText(entry, "type").equals("operation"))
                 .collect(groupingBy(entry -> Identity.parse(entry.path("data"))));
         for (MergedHistory.Request request : merged.listRequests()) {
@@ -93,6 +93,22 @@ record DisasterChecks(History history, MergedHistory merged, Report report) {
                         () -> "the feed has " + entries + " for " + merged.listRows(request));
             }
         }
+    }
+
+    /** After a 409 {@code ledger_restored}, and only then, a consumer skips each {@code id} that it has. */
+    private List<JsonNode> listConsumedEntries() {
+        List<JsonNode> entries = new ArrayList<>();
+        Set<JsonNode> ids = new HashSet<>();
+        boolean isRestored = false;
+        for (Event page : history.listEvents(Kind.FEED_READ)) {
+            isRestored |= Json.getText(page.response(), "code").equals("ledger_restored");
+            for (JsonNode entry : Json.getList(page.response(), "entries")) {
+                if (ids.add(entry.path("id")) || !isRestored) {
+                    entries.add(entry);
+                }
+            }
+        }
+        return entries;
     }
 
     /** A disaster run never lifts a block. */

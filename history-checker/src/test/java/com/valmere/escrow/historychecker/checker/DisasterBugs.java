@@ -46,6 +46,16 @@ final class DisasterBugs {
                     editor.findFeedPage(isSale).removeIf(isSale);
                 }),
                 createBug(
+                        "the feed repeats a salvaged sale under a new id",
+                        Rule.FEED_HAS_ENTRY_ONCE,
+                        editor -> editor.findLastEvent(Kind.FEED_READ)
+                                .response()
+                                .withArrayProperty("entries")
+                                .addObject()
+                                .put("id", "another")
+                                .put("type", "operation")
+                                .set("data", findSalvagedSale(editor))),
+                createBug(
                         "the audit passes before the repair",
                         Rule.AUDIT_FAILS_UNTIL_REPAIR,
                         editor -> editor.replaceStatus(editor.findLastEvent(Kind.AUDIT_BEFORE_REPAIR), 200)),
