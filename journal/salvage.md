@@ -39,6 +39,10 @@ The simulation's disaster runs found the last four.
 - **Equal identities mean equal requests.** A delivery's line is pending on a branch that lacked its item, so it counted twice.
 - **A shard behind the archive has no gap.** It may have merged another branch, and the audit then failed for ever.
 
+The history checker then found three more. A retired store stayed in the feed's `lagging_stores`, because no node uploads
+the empty range before its seed. Its pending delivery lines were never booked, so the hubs now do that. And feed ids were
+positions, so a consumer got 1,421 operations twice after a hub restore; they now derive from the request.
+
 ## Measured
 
 One run on a busy 32-core machine, with one store and two shards: an old copy with 100,000 ten-line sales took 8.5 s to

@@ -247,6 +247,26 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    void theHubsBookThePendingLinesOfARetiredStoreAndItsFeedEnds() {
+        cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        postTea("/v1/deliveries", 8);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+
+        salvage.rebuildStores(List.of(1), logs);
+        salvage.rebuildStores(List.of(1), logs);
+
+        assertRecovered(0);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(8);
+        assertThat(callHub("GET", "/v1/feed", null).get("lagging_stores").toString())
+                .isEqualTo("[]");
+    }
+
+    @Test
     void theDiskOfARetiredStoreIsSalvagedInSeveralPages() {
         cutStore();
         postOperation(1, "/v1/deliveries", Map.of("lines", createLines(2_100)));
@@ -276,6 +296,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         client.await(createCharge(7));
         simulator.runFor(UPLOAD_TIME_MS);
         List<String> expectedKeys = listChargeKeys();
+        List<String> deliveredIds = listFeedIds();
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(SETTLE_TIME_MS);
         sellItems(1, 100);
@@ -285,6 +306,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
 
         assertRecovered(111);
         assertThat(listChargeKeys()).hasSize(1).isEqualTo(expectedKeys);
+        assertThat(listFeedIds()).hasSize(4).doesNotHaveDuplicates().containsAll(deliveredIds);
     }
 
     @Test
@@ -354,6 +376,10 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
             next = page.get("next");
         }
         return count;
+    }
+
+    private List<String> listFeedIds() {
+        return callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id");
     }
 
     private List<String> listChargeKeys() {

@@ -89,10 +89,7 @@ public final class Salvage {
             if (client.findStatus(store).isEmpty()) {
                 client.openStore(store);
             }
-            Map<String, PageReader> readerByName = listStoppedLogs(store, stoppedLogs);
-            if (!readerByName.isEmpty()) {
-                salvageLogs(store, readerByName);
-            }
+            salvageLogs(store, listStoppedLogs(store, stoppedLogs));
         });
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
     }

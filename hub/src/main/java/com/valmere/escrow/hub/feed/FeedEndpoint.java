@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.api.ObjectReader;
 import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.ledger.Generations;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.LedgerQuery;
@@ -136,6 +137,7 @@ public final class FeedEndpoint {
                             allowsStale)
                     .thenApply(result -> result.getSessionsList().stream()
                             .filter(session -> session.getStore() <= cursor.getLastStore())
+                            .filter(session -> !Generations.isGenerationStart(session.getMergedPosition()))
                             .filter(session -> session.getMergedPosition() > cursor.getPosition(session.getStore()))
                             .map(SessionView::getStore)
                             .toList());

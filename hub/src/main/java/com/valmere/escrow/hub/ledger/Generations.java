@@ -24,6 +24,11 @@ public final class Generations {
         return epoch > 0 && epoch % EPOCHS_PER_GENERATION == 0;
     }
 
+    /** Returns whether {@code position} precedes a generation's first event. A rebuild leaves a session there. */
+    public static boolean isGenerationStart(long position) {
+        return position % POSITIONS_PER_GENERATION == 0;
+    }
+
     public static boolean isSameGeneration(long position, long otherPosition) {
         return getGeneration(position) == getGeneration(otherPosition);
     }

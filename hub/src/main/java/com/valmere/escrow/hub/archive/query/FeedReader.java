@@ -8,7 +8,11 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.outbox.ApiValues;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.json.Fingerprint;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -133,11 +137,44 @@ public final class FeedReader {
                 }));
     }
 
+    /** Omits the position, which a salvage changes. The hash tells apart two branches' requests under one identity. */
+    private static String formatId(int store, RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        Fingerprint hash = new Fingerprint().addText(request.identity().till()).addText(request.reference());
+        recorded.getLines()
+                .forEach(line ->
+                        hash.addLong(line.itemKey()).addLong(line.quantity()).addLong(line.unitPrice()));
+        Fingerprint fullHash = switch (request.operation()) {
+            case Operation.Sale sale ->
+                hash.addText("sale")
+                        .addLong(sale.accountKey())
+                        .addLong(sale.earnPoints())
+                        .addLong(sale.redeemPoints())
+                        .addLong(sale.giftCard() == null ? 0 : sale.giftCard().amount());
+            case Operation.VoidSale(Identity original) ->
+                hash.addText(original.till()).addLong(original.sequence());
+            case Operation.Return saleReturn ->
+                hash.addText("return")
+                        .addLong(saleReturn.accountKey())
+                        .addLong(saleReturn.reversePoints())
+                        .addLong(saleReturn.restorePoints());
+            case Operation.Delivery _ -> hash.addText("delivery");
+            case Operation.WriteOff _ -> hash.addText("write_off");
+            case Operation.Count _ -> hash.addText("count");
+            case Operation.AccountSignup signup -> hash.addLong(signup.accountKey());
+            case Operation.GiftCardIssue issue -> hash.addText(issue.giftCard().codeSuffix());
+            case Operation.SupplierCharge charge ->
+                hash.addText(charge.supplier()).addLong(charge.amount());
+        };
+        return "store-" + store + "-" + Long.toHexString(fullHash.getValue()) + "-"
+                + request.identity().sequence();
+    }
+
     private static void writeEntry(JsonGenerator json, OperationWriter writer, Entry entry) {
         json.writeStartObject();
         switch (entry) {
             case OperationEntry(int store, RecordedOperation recorded) -> {
-                json.writeStringProperty("id", "store-" + store + "-" + recorded.position());
+                json.writeStringProperty("id", formatId(store, recorded));
                 json.writeStringProperty("type", "operation");
                 json.writeStringProperty("recorded_at", ApiValues.formatTime(recorded.recordedAtMs()));
                 json.writeObjectPropertyStart("data");

@@ -52,17 +52,30 @@ record PageSalvager(
                 .thenCompose(this::executePlan);
     }
 
+    /** Appends operations that no log holds, and so no shard has merged. */
+    CompletableFuture<Void> appendOperations(int store, long cursor, List<RecordedOperation> operations) {
+        return requireSoleWriter(store)
+                .thenCompose(_ -> {
+                    List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
+                    return context.loop().runInBackground(() -> encodeBlock(store, extents, cursor, operations));
+                })
+                .thenCompose(storage::append);
+    }
+
+    /** Returns whether the same merge has closed the store's history at every shard. */
+    static boolean isMerged(List<MergedBranches> shards) {
+        return shards.stream()
+                .allMatch(shard -> shard.getUnusedRebuild().getSeed().getTarget() == StoreSeed.Target.TARGET_NONE
+                        && shard.getSession().getCursor()
+                                == shards.getFirst().getSession().getCursor());
+    }
+
     private static void requireMerged(int store, List<MergedBranches> shards) {
-        for (MergedBranches shard : shards) {
-            if (shard.getIsVersion1()) {
-                throw new UnavailableException("a salvage needs this release on all hub nodes");
-            }
-            if (shard.getUnusedRebuild().getSeed().getTarget() != StoreSeed.Target.TARGET_NONE
-                    || shard.getSession().getCursor()
-                            != shards.getFirst().getSession().getCursor()) {
-                throw new Problem(
-                        409, "conflict", "POST /v1/stores/" + store + "/rebuild?resync=merge must succeed first");
-            }
+        if (shards.stream().anyMatch(MergedBranches::getIsVersion1)) {
+            throw new UnavailableException("a salvage needs this release on all hub nodes");
+        }
+        if (!isMerged(shards)) {
+            throw new Problem(409, "conflict", "POST /v1/stores/" + store + "/rebuild?resync=merge must succeed first");
         }
     }
 

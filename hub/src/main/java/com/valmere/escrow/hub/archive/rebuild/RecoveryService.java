@@ -42,8 +42,10 @@ public final class RecoveryService {
         this.storage = storage;
         this.downloader = downloader;
         this.sessions = new StoreSessions(ledger, context.shardCount());
-        this.rebuilder = new StoreRebuilder(context, sessions, storage, client);
+
         this.salvager = new PageSalvager(context, sessions, storage, client, skus);
+        this.rebuilder = new StoreRebuilder(
+                context, sessions, storage, client, new PendingLineBooker(context, ledger, storage, salvager));
         this.endpoints = new RecoveryEndpoints(client, context.shardCount());
     }
 

@@ -21,14 +21,28 @@ import java.util.concurrent.CompletableFuture;
  * Ends a store's generation: every shard merges the rest of its archived history, and gets the seed from which the store
  * starts again. Repeating it is safe. Confined to the event loop.
  */
-record StoreRebuilder(NodeContext context, StoreSessions sessions, ArchiveStorage storage, HistoryClient client) {
+record StoreRebuilder(
+        NodeContext context,
+        StoreSessions sessions,
+        ArchiveStorage storage,
+        HistoryClient client,
+        PendingLineBooker pendingLines) {
 
     /** @param partialSeed has the target and the salvaged logs */
     CompletableFuture<RebuiltStore> rebuildStore(int store, StoreSeed partialSeed) {
         return sessions.readBranches(store).thenCompose(shards -> {
             shards.forEach(shard -> requirePartitioned(shard.getSession()));
-            return readAgreedEnd(store).thenCompose(end -> rebuildFrom(store, shards, end, partialSeed));
+            return bookLinesIfRetired(store, shards)
+                    .thenCompose(_ -> readAgreedEnd(store))
+                    .thenCompose(end -> rebuildFrom(store, shards, end, partialSeed));
         });
+    }
+
+    private CompletableFuture<Void> bookLinesIfRetired(int store, List<MergedBranches> shards) {
+        SessionView session = shards.getFirst().getSession();
+        return session.getIsRetired() && PageSalvager.isMerged(shards)
+                ? pendingLines.bookKnownLines(store, session.getCursor())
+                : CompletableFuture.completedFuture(null);
     }
 
     private static void requirePartitioned(SessionView session) {
