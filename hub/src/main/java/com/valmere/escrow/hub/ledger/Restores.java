@@ -7,6 +7,8 @@ import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 final class Restores {
     private static final String DETAIL = "the hubs were restored from a backup, and may have sent it before";
     private static final long REPLAYING = Long.MAX_VALUE;
+    private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(7).toMillis();
 
     private final Sessions sessions;
     private final LedgerClock clock;
@@ -77,11 +80,10 @@ final class Restores {
     /** Returns a new {@code action} with what the lost ledger may have done, if it can have had the same one. */
     ExternalAction reviseNewAction(ExternalAction action) {
         if (action.hasSupplierCharge()) {
-            // The two versions derive a charge's key differently, and the lost ledger may have been upgraded at any
-            // time.
+            // The two versions derive a charge's key differently, and the lost ledger may have used either.
             ActionProgress progress =
                     isBackupVersion1 ? markInDoubt(action.getProgress()) : openLostAttempt(action.getProgress());
-            return isReplaying(action.getStore()) && !action.getSupplierCharge().getIsQueued()
+            return mayHaveBeenSent(action.getStore(), action.getSupplierCharge())
                     ? action.toBuilder().setProgress(progress).build()
                     : action;
         }
@@ -106,6 +108,14 @@ final class Restores {
                 .setRevision(action.getRevision() + 1)
                 .setProgress(isPending ? openLostAttempt(progress) : markInDoubt(progress))
                 .build();
+    }
+
+    /** A disk may be salvaged long after its store has stopped replaying. */
+    private boolean mayHaveBeenSent(int store, SupplierCharge charge) {
+        long recordTimeMs = charge.getSalvagedRecordTimeMs();
+        boolean precedesRestore =
+                recordedAtMs != 0 && recordTimeMs != 0 && recordTimeMs <= recordedAtMs + MAX_CLOCK_ERROR_MS;
+        return (isReplaying(store) || precedesRestore) && !charge.getIsQueued();
     }
 
     /** Dates the attempt at the backup, so the outbox repeats it only if the receiver remembers keys for that long. */

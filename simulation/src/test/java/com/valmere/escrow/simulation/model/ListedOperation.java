@@ -37,6 +37,11 @@ public record ListedOperation(JsonNode json) {
         return json.required("store").asInt();
     }
 
+    /** Two branches draw two codes for one request. A customer may hold either, so both cards must stay valid. */
+    boolean issuesOtherCardThan(ListedOperation other) {
+        return !json.path("code").equals(other.json.path("code"));
+    }
+
     boolean undoesSale() {
         return json.has("voided_sale");
     }

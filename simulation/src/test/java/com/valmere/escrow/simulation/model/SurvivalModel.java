@@ -124,7 +124,11 @@ public final class SurvivalModel implements RunObserver {
         Map<String, ListedOperation> listedById = new HashMap<>();
         for (ListedOperation listed : history) {
             ListedOperation duplicate = listedById.put(listed.getId(), listed);
-            P1.check(duplicate == null, "a hub lists both %s and %s", duplicate, listed);
+            P1.check(
+                    duplicate == null || listed.issuesOtherCardThan(duplicate),
+                    "a hub lists both %s and %s",
+                    duplicate,
+                    listed);
             TillOperation operation = operationsById.get(listed.getId());
             P1.check(
                     operation == null

@@ -74,7 +74,8 @@ final class HistoryReport {
                     .setTill(request.identity().till())
                     .setSequence(request.identity().sequence())
                     .setSupplier(charge.supplier())
-                    .setAmount(charge.amount());
+                    .setAmount(charge.amount())
+                    .setSalvagedRecordTimeMs(recorded.recordedAtMs());
             Optional.ofNullable(request.reference()).ifPresent(builder::setReference);
             Optional.ofNullable(request.businessDate()).ifPresent(builder::setBusinessDate);
         }

@@ -142,7 +142,24 @@ record PageSalvager(
                         missing.size(),
                         comparison.countReusedIdentities(),
                         comparison.getPrunedCount(),
-                        Math.max(page.header().getLastPosition(), settledPosition)));
+                        settledPosition > page.header().getLastPosition() && hasOperationAt(settledPosition, extents)
+                                ? settledPosition
+                                : page.header().getLastPosition()));
+    }
+
+    /** Restored hubs may have a ledger that remembers more history than their archive holds. Blocking. */
+    private boolean hasOperationAt(long position, List<Extent> extents) throws IOException {
+        for (Extent extent : extents) {
+            if (extent.afterPosition() < position && position <= extent.lastPosition()) {
+                if (storage.readHeader(extent).getIsPruned()) {
+                    return true;
+                }
+                RecordedOperation operation =
+                        storage.openExtent(extent, position - 1).readNext();
+                return operation != null && operation.position() == position;
+            }
+        }
+        return false;
     }
 
     private static Block encodeBlock(int store, List<Extent> extents, long cursor, List<RecordedOperation> operations) {
