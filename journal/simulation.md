@@ -68,3 +68,27 @@ The second row met the 0.1% goal and still lost to the even split by five times.
 - **Seed 1799389370000124, a fault that outlived its end.** An audit said that a hub did not answer, 14 s after the last fault.
   A link that had been throttled was still sending its queue at the low rate, and dropped new messages. The audit was right, so
   it now waits for that queue. A first version delayed the checks of the balances too, which an independent review found less strict.
+
+## Stock records and standby parts
+
+The model was written from the design, and first ran when the product's unit tests already passed. Its rules for waiting
+removals were corrected after reading the ledger's code.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A grant between two parts of a backlog promoted standby units that the next part spent: an exclusive part of 33, with a slice of 0 and a balance of 3. | 11 of 120 | Grants wait for the last part. |
+| A retiring store got no new items, so its delivery of an item that was created during its last cut never reached the ledger. | 1 of 120 | It gets them before its retirement. |
+| A retiring store got no record corrections, so its record differed from the hub's after a cancelled find. | 1 of 200 | It gets them. |
+| A refund to points or a card at another store could exceed its original unlisted. | 17 of 200 | It is an excess return. The fix was already in progress. |
+| A rebuilt store forgot its pending delivery lines. | 4 of 600 | The seed carries them, from the history. |
+| One borrow sums the waiting sales, so a sale that the balance covered was refused as `exhausted`. | 2 of 600 | A denial carries the balance. |
+
+Wrong guesses of the model:
+
+- **That an exclusive part never exceeds its slice.** It does at the shard, in 20 of the first 38 runs, while a promotion is
+  in flight and the store has released those standby units. That is a safe upper bound, so the check applies once the
+  store has acknowledged every directive.
+- **That a count or a find changes the balance in its own command.** Both wait for recalls. The model keeps the pending
+  loss, as an interval, because the shard may net the counts of one report.
+- **That P2's bound starts when the shard notices a cut.** A store can spend standby before that, so the bound also counts a
+  store with an unmerged operation in mode `partitioned`.

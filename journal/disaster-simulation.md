@@ -1,0 +1,52 @@
+# Disasters in the simulation
+
+## Problem
+
+Restores, rollbacks and the runbooks lost or repeated operations, and no randomized test covered them. The model of the
+ordinary runs cannot: it assumes that positions never repeat and that outcomes never change.
+
+## What must survive
+
+| Option | Result |
+|---|---|
+| Every acknowledged operation | Wrong as soon as a disaster destroys the last copy. |
+| Replay each surviving disk with the salvage's reader | Not built: a bug in that reader would excuse its own losses. |
+| Search the event logs' bytes for a unique reference | Independent, but too lenient: it missed sales that were still in the write buffer, which the salvage did recover. |
+| Search the Raft logs too | 6 false alarms in 800 seeds: a repeated request that got 410 is in the Raft log as well. |
+| The same, but a Raft entry counts only for a request that was never repeated | Chosen. |
+
+A refusal's event has the reference too, so no log proves anything about a request that one branch refused.
+
+The balances are compared with the history *before* a gap is booked, because booking absorbs any difference. The operator
+runs the production `Salvage` class, whose only access to the world is `NodeAccess`.
+
+## What it found
+
+About 5,200 seeds ran, on successive commits. Nearly every bug needed two disasters, or a till's retry on another branch.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A charge's idempotency key included its position. Two branches had it at two positions, and after a restore of the hubs it was sent under a second key. | 4 | The key derives from the request alone. Charges replayed onto a version 1 backup are `in_doubt`, since their earlier key is unknown. |
+| A restarted store kept a sale but not its void from the other branch, and undid it again. | 5 | Such a void is refused as `original_expired`. |
+| A rolled-back store booked a pending delivery again. | 2 | The seed's lines replace the store's. |
+| A delivery counted twice, because one branch knew its item and the other did not. | 1 | They compare as one request. |
+| Sales were in the history but not in the balance: an old copy had reported only releases at their positions, so they were taken as merged. | 1 | A log with operations that the archive lacks at those positions does not continue the history. |
+| The audit failed for ever: a shard and the archive had different branches, both logs were lost, and that was no gap. | 1 | It is a gap. |
+| A charge on a disk that was found after the resync was paid again. | 1 | A salvaged charge from before a restore counts as possibly sent. |
+| With a ledger newer than the archive, the salvage skipped 254 operations as settled. | 1 | It skips only to an operation that the archive has. |
+
+## Wrong guesses
+
+- **That a second's downtime outlasts the old nodes' messages.** A held message takes up to 12 s. It reached a restored node,
+  showed it that it was a copy, and kept the group down in 15 of 1,000 seeds. No TCP connection survives the replacement of a
+  machine, so a disaster now drops those messages.
+- **That one identity is always one operation.** Two branches draw two codes for one gift card (2 of 800 seeds). The customer
+  may hold either, so both stay valid, and the model accepts exactly that case.
+- **That a seed survives a rebase.** None did. Keep the classes that failed.
+
+## Open defects
+
+| Defect | Seeds |
+|---|---|
+| Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 of 900 |
+| A fork overwrites a sale that was acknowledged less than 200 ms before the intact peer crashed, if it is its branch's first commit, and the audit passes. A follower that never learned of the commit cannot tell it from an abandoned entry. | 2 of 1,700 |
