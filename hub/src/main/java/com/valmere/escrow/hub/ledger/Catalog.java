@@ -138,13 +138,25 @@ final class Catalog {
         if (hasChanged) {
             item.setFlag(Escrow.Flag.BLOCKED, isBlocked);
             hasEverBlocked = true;
-            sessions.getGrantees().forEach(this::sendBlockedItems);
+            sessions.getGrantees().forEach(session -> sendBlockChange(session, item));
             sessions.getAll().forEach(Session::missDirectiveIfPartitioned);
         }
     }
 
     List<Item> listBlockedItems() {
         return blockedKeys.longStream().mapToObj(key -> (Item) table.get(key)).toList();
+    }
+
+    /** A store of version 1 understands only the whole list. */
+    private void sendBlockChange(Session session, Item item) {
+        KeyList keys = KeyList.newBuilder().addKeys(item.getKey()).build();
+        if (!session.hasStockRecords()) {
+            sendBlockedItems(session);
+        } else if (item.hasFlag(Escrow.Flag.BLOCKED)) {
+            session.getDirectives().add(Directive.newBuilder().setBlock(keys));
+        } else {
+            session.getDirectives().add(Directive.newBuilder().setUnblock(keys));
+        }
     }
 
     private void sendBlockedItems(Session session) {

@@ -34,6 +34,7 @@ final class Rebalancer {
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private final BitSet requestedItems = new BitSet();
     private final BitSet restockedItems = new BitSet();
+    private final BitSet lentItems = new BitSet();
 
     Rebalancer(EscrowTable table, Sessions sessions, Grants grants, WatchedKeys watchedKeys, LedgerClock clock) {
         this.table = table;
@@ -55,6 +56,15 @@ final class Rebalancer {
     /** Has the item's next pass fill every margin. Otherwise the stores that were stocked first would keep most of the limit. */
     void markRestocked(Item item) {
         restockedItems.set(item.getIndex());
+    }
+
+    /** Records that a store has given up units for a borrower, whose sale then requests the pass that refills that store. */
+    void markLent(Item item) {
+        lentItems.set(item.getIndex());
+    }
+
+    boolean isLent(Item item) {
+        return lentItems.get(item.getIndex());
     }
 
     private void addRequest(int itemIndex, long ledgerIndex) {
@@ -107,6 +117,7 @@ final class Rebalancer {
             recallForLowStores(item, plan);
         }
         restockedItems.clear(item.getIndex());
+        lentItems.clear(item.getIndex());
         if (trimStandby(item)) {
             watchedKeys.markForReview(item);
         }
@@ -231,11 +242,13 @@ final class Rebalancer {
     RebalancerImage toImage() {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
         requests.forEach(request -> image.addItemIndexes(request.itemIndex()).addLedgerIndexes(request.ledgerIndex()));
-        return image.setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
+        return image.setLentItems(ByteString.copyFrom(lentItems.toByteArray()))
+                .setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
                 .build();
     }
 
     void restore(RebalancerImage image) {
+        lentItems.or(BitSet.valueOf(image.getLentItems().asReadOnlyByteBuffer()));
         restockedItems.or(BitSet.valueOf(image.getRestockedItems().asReadOnlyByteBuffer()));
         for (int i = 0; i < image.getItemIndexesCount(); i++) {
             addRequest(image.getItemIndexes(i), image.getLedgerIndexes(i));

@@ -36,6 +36,15 @@ record Refills(
         }
     }
 
+    /** The review of a watched item gives the released units to those that wait for them. Otherwise a pass hands them out. */
+    void handleRelease(Item item) {
+        if (item.hasFlag(Escrow.Flag.WATCHED)) {
+            rebalancer.markLent(item);
+        } else {
+            requestPassIfPlanned(item);
+        }
+    }
+
     /** Hands out stock that the hub has added to an item. */
     void allocateByPolicy(Item item) {
         item.setFlag(Escrow.Flag.PINNED, false);
@@ -59,7 +68,9 @@ record Refills(
     }
 
     private void refillItem(Item item, Session session) {
-        if (item.mayHaveStandby()) {
+        if (rebalancer.isLent(item)) {
+            requestPassIfPlanned(item);
+        } else if (item.mayHaveStandby()) {
             rebalancer.requestPassIfLow(item, session);
         }
         if (!acceptsRefills(item)) {

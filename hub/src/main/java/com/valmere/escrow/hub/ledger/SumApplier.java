@@ -100,9 +100,8 @@ final class SumApplier {
         if (sum.credited > 0 || sum.spent > 0) {
             refills.refillSlice(item, session);
         }
-        // The review of a watched item gives the released units to those that wait for them.
-        if ((sum.released > 0 || sum.standbyChange != 0) && !item.hasFlag(Escrow.Flag.WATCHED)) {
-            refills.requestPassIfPlanned(item);
+        if (sum.released > 0 || sum.standbyChange != 0) {
+            refills.handleRelease(item);
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** The store's side of the session protocol, in memory, for a ledger with one shard. */
 final class ModelStore {
@@ -237,6 +238,9 @@ final class ModelStore {
         if (directive.hasBlockedItems()) {
             blockedKeys = directive.getBlockedItems().getKeysList();
         }
+        blockedKeys = Stream.concat(blockedKeys.stream(), directive.getBlock().getKeysList().stream())
+                .filter(key -> !directive.getUnblock().getKeysList().contains(key))
+                .toList();
         if (directive.hasDecision()) {
             decisions.add(directive.getDecision().getResult());
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.KeySumsBuilder;
@@ -79,6 +80,23 @@ class SessionTest {
         assertThat(LongStream.range(0, 6)
                         .map(offset -> chain.getBalance(ACCOUNT + offset).getBalance()))
                 .containsOnly(10L);
+    }
+
+    @Test
+    void aBlockSendsOnlyItsOwnKey() {
+        long laterKey = chain.importItem(10);
+        for (long blockedKey : List.of(key, laterKey)) {
+            chain.runUntilConverged();
+            chain.apply(LedgerCommand.newBuilder()
+                    .setPutItem(
+                            PutItem.newBuilder().setSku("item-" + blockedKey).setBlocked(true)));
+        }
+
+        assertThat(chain.createReply(store).getDirectivesList())
+                .flatExtracting(directive -> directive.getBlock().getKeysList())
+                .containsExactly(laterKey);
+        chain.runUntilConverged();
+        assertThat(store.blockedKeys).containsExactly(key, laterKey);
     }
 
     @Test

@@ -113,6 +113,16 @@ class StandbyTest {
         assertThat(chain.stores).extracting(store -> store.getExclusive(key)).containsExactlyInAnyOrder(0L, 1L, 1L);
     }
 
+    @Test
+    void aStoreThatLentItsWholeSliceIsRefilled() {
+        long key = chain.importItem(9_000);
+        chain.runUntilConverged();
+
+        assertThat(chain.sellUnits(first, key, 5_000)).isTrue();
+
+        assertThat(chain.stores).allMatch(store -> store.getSlice(key) > 0);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, true", "10, false"})
     void unlocatedStockIsRationedOnlyIfFewItemsSellOut(int itemCount, boolean isRationed) {

@@ -71,6 +71,8 @@ final class Directives {
                 session.blockedKeys.clear();
                 session.blockedKeys.addAll(directive.getBlockedItems().getKeysList());
             }
+            case BLOCK -> session.blockedKeys.addAll(directive.getBlock().getKeysList());
+            case UNBLOCK -> session.blockedKeys.removeAll(directive.getUnblock().getKeysList());
             case DECISION -> applyDecision(directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
             case KIND_NOT_SET ->
