@@ -55,6 +55,7 @@ class OperationModesTest {
     @DedicatedChain(storeCount = 2, hasSessionTimeout = false)
     void everyOperationFollowsItsRuleInEveryMode() throws IOException {
         String roamingAccount = chain.createAccount(POINTS, OTHER_STORE);
+        makePointsExclusive(roamingAccount, OTHER_STORE);
         String cardCode = issueGiftCard(1_000);
         Map<String, ?> cardPayment = Map.of("lines", List.of(), "gift_card", Map.of("code", cardCode, "amount", 300));
         receipts.add(till.postOperation("/v1/sales", cardPayment).requireSuccess());
@@ -200,6 +201,20 @@ class OperationModesTest {
                 receipts.add(response.parseJson());
             }
         });
+    }
+
+    /** Empties the account's pool, so that a redemption at a cut-off store opens a claim. */
+    private void makePointsExclusive(String accountNumber, int store) {
+        chain.getHubs().waitForPropagation();
+        long oldGrantCount = getGrantCount();
+        waitUntilAsserted(() -> {
+            chain.createTill(store).getApi().sendRequest("POST", "/v1/prefetch", Map.of("account", accountNumber));
+            assertThat(getGrantCount()).isGreaterThan(oldGrantCount);
+        });
+    }
+
+    private long getGrantCount() {
+        return chain.getHubs().api().getJson("/v1/summary").path("grant_count").asLong();
     }
 
     private void assertSliceBoundsDebits() {
