@@ -3,40 +3,24 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
 import com.valmere.escrow.cluster.audit.Audit;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.supplier.StandInSupplier;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;
 import com.valmere.escrow.systemtests.harness.RunbookHosts;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.StartsChain;
-import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,76 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs the commands of docs/operations.md in order, on one deployment of {@link RunbookHosts}. The extended tests restart
  * every node after each runbook. {@link FirewallCutTest} deploys on hosts with their own networks, and with HTTPS.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @StartsChain
-class RunbookTest {
-    private static final List<String> HUB_HOSTS = List.of("hub1", "hub2", "hub3");
-    private static final List<String> STORE_1_HOSTS = List.of("s1a", "s1b", "s1c");
-    private static final List<String> STORE_2_HOSTS = List.of("s2a", "s2b", "s2c");
-    private static final List<String> INITIAL_HOSTS =
-            Stream.concat(HUB_HOSTS.stream(), STORE_1_HOSTS.stream()).toList();
-
-    private static final int INIT_STEP = 2;
-    private static final int EXPORT_STEP = 3;
-    private static final int INSTALL_FILES_STEP = 5;
-    private static final int FORMAT_STEP = 6;
-    private static final int START_STEP = 7;
-    private static final int IMPORT_STEP = 8;
-
-    private static final String SKU = "milk";
-    private static final String SCARCE_SKU = "kettle";
-    private static final String RESTART_SKU = "bread";
-    private static final String ACCOUNT = "1001";
-
-    private StandInSupplier supplier;
-    private RunbookHosts hosts;
-    private DeploymentClient client;
-
-    @BeforeAll
-    void deployChain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        supplier = StandInSupplier.start(0, directory.resolve("charges.jsonl"), true);
-        hosts = new RunbookHosts(directory, supplier.getUrl());
-        Files.writeString(
-                directory.resolve("products.csv"),
-                "sku,name,unit,stock\nmilk,Milk,each,1000000\nkettle,Kettle,each,1000\nbread,Bread,each,1000\n");
-        Files.writeString(directory.resolve("accounts.csv"), "account,points,home_store\n1001,500,1\n");
-
-        hosts.runAsOperator(readDeployStep(INIT_STEP));
-        client = new DeploymentClient(hosts.getOperatorDirectory());
-        installFiles(INITIAL_HOSTS);
-        formatAndStart(INITIAL_HOSTS);
-        waitForMode(1, "connected");
-        assertThat(hosts.runAsOperator(readDeployStep(IMPORT_STEP)))
-                .containsSubsequence("store-1-1", "connected", "3 rows of products", "1 row of accounts");
-    }
-
-    /** A runbook can leave a data directory in a state that only the next start refuses. */
-    @AfterEach
-    void restartAllNodes() throws IOException {
-        if (!Boolean.getBoolean("extended")) {
-            return;
-        }
-        Deployment deployment = hosts.getOperatorDirectory().readDeployment();
-        Collection<Integer> stores = deployment.getStores();
-        stores.forEach(this::waitUntilMerged);
-        long expectedSoldCount = getHubs().getItem(RESTART_SKU).sold() + stores.size();
-        List<String> hostNames = new ArrayList<>(HUB_HOSTS);
-        stores.forEach(store -> hostNames.addAll(store == 1 ? STORE_1_HOSTS : STORE_2_HOSTS));
-        hosts.runOnHosts(hostNames, "systemctl stop escrow.target\nsystemctl start escrow.target");
-        waitUntilAsserted(() -> assertThat(deployment.nodes()).allMatch(client::isConnected));
-        stores.forEach(store -> createTill(store).sellItem(RESTART_SKU, 1).requireSuccess());
-        stores.forEach(this::waitUntilMerged);
-        assertThat(getHubs().getItem(RESTART_SKU).sold()).isEqualTo(expectedSoldCount);
-    }
-
-    @AfterAll
-    void stopChain() throws IOException {
-        hosts.close();
-        supplier.close();
-        client.close();
-    }
-
+class RunbookTest extends RunbookFixture {
     @Test
     @Order(1)
     void hostsAreUpgradedAndReplacedWhileATillSells() throws IOException {
@@ -377,64 +294,5 @@ class RunbookTest {
         assertThat(hosts.runAsOperator(
                         CodeBlocks.readSection("docs/archive.md", "Audit").getFirst()))
                 .contains("Audit passed");
-    }
-
-    private static List<String> readRunbook(String heading) {
-        return CodeBlocks.readSection("docs/operations.md", heading);
-    }
-
-    private static String readDeployStep(int stepNumber) {
-        return readRunbook("Deploy").get(stepNumber - 1);
-    }
-
-    private void installFiles(List<String> hostNames) {
-        hosts.runAsOperator(readDeployStep(EXPORT_STEP));
-        hosts.runOnHosts(hostNames, readDeployStep(INSTALL_FILES_STEP));
-    }
-
-    private void formatAndStart(List<String> hostNames) {
-        hosts.runOnHosts(hostNames, readDeployStep(FORMAT_STEP) + readDeployStep(START_STEP));
-    }
-
-    private void changeData(List<String> hostNames, String commands) {
-        hosts.runOnHosts(hostNames, "systemctl stop escrow.target\n" + commands + "\nsystemctl start escrow.target");
-    }
-
-    private void upgradeHosts(List<String> hostNames, SalesLoad load) {
-        for (String command : RunbookHosts.splitCommands(readRunbook("Upgrade").getFirst())) {
-            hosts.runOnHosts(hostNames, command);
-            load.waitForProgress();
-        }
-    }
-
-    private void reopenClient() throws IOException {
-        client.close();
-        client = new DeploymentClient(hosts.getOperatorDirectory());
-    }
-
-    private HubClient getHubs() {
-        return client.createHubClient();
-    }
-
-    private Till createTill(int store) {
-        return new Till(client.createStoreClient(store), TestChain.createUniqueNumber());
-    }
-
-    private String readCertificateExpiry(NodeId node) {
-        return client.createNodeClient(node)
-                .sendRequest("GET", "/metrics", null)
-                .getText()
-                .lines()
-                .filter(line -> line.startsWith("escrow_certificate_expiry_time_seconds"))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private void waitForMode(int store, String mode) {
-        new ChainWaits(client).waitForMode(store, mode);
-    }
-
-    private void waitUntilMerged(int store) {
-        new ChainWaits(client).waitUntilMerged(store);
     }
 }
