@@ -14,6 +14,7 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -79,6 +80,21 @@ class GatewayFailoverTest extends ChainFixture {
         sellFor(30_000);
 
         assertThat(gateways).containsExactly(HOME_GATEWAY);
+    }
+
+    @Test
+    void aBorrowIsHedgedAlthoughLostReportsHaveFilledTheWindow() {
+        String code = issueCard(2, 100);
+        simulator.getNetwork().cutOneWay((sender, recipient) -> isStore(sender, 1) && recipient.equals(HOME_GATEWAY));
+        // Each delivery is reported at once.
+        for (int i = 0; i < 6; i++) {
+            postOperation(1, "/v1/deliveries", Map.of("lines", createLines(1)));
+            simulator.runFor(10);
+        }
+        long startTimeMs = simulator.getTimeMs();
+
+        assertThat(payByCard(1, code, 100)).isEqualTo(201);
+        assertThat(simulator.getTimeMs() - startTimeMs).isLessThan(600);
     }
 
     private void sellFor(long durationMs) {

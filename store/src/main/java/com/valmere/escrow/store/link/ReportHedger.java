@@ -45,9 +45,9 @@ final class ReportHedger {
         }
     }
 
-    /** Hedges {@code report}, if it is urgent, for as long as {@code window} has no answer and a sale may wait. */
+    /** Hedges {@code report}, if it may delay a borrow, for as long as {@code window} has no answer and a sale may wait. */
     void watchReport(Report report, ReportWindow window) {
-        if (report.getIsUrgent() && !scheduledShards.get(report.getShard())) {
+        if (mayDelayBorrow(report, window) && !scheduledShards.get(report.getShard())) {
             scheduledShards.set(report.getShard());
             checkReports(report.getShard(), window, 0);
         }
@@ -57,7 +57,7 @@ final class ReportHedger {
         long nowMs = context.loop().getMonotonicTimeMs();
         List<Report> unanswered = window.listUnansweredReports();
         Report oldest = unanswered.stream()
-                .filter(report -> report.getIsUrgent()
+                .filter(report -> mayDelayBorrow(report, window)
                         && nowMs - report.getSendTimeMs() < context.timeouts().borrowTimeoutMs())
                 .findFirst()
                 .orElse(null);
@@ -75,6 +75,11 @@ final class ReportHedger {
             sendCopies(others.get(hedgeCount % others.size()), unanswered);
         }
         context.loop().schedule(HEDGE_DELAY_MS, () -> checkReports(shard, window, hedgeCount + 1));
+    }
+
+    /** No borrow can be sent while routine reports fill the window. */
+    private static boolean mayDelayBorrow(Report report, ReportWindow window) {
+        return report.getIsUrgent() || !window.isOpen();
     }
 
     /** The urgent report starts at the cursor only after the reports before it. */
