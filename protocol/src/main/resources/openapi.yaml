@@ -1557,6 +1557,9 @@ components:
     IdempotentReplayed:
       description: '`true` if this is the recorded outcome of an earlier request.'
       schema: {type: boolean}
+    ForwardedTo:
+      description: The number of the store's leading node, if the request went to another. That node answers sooner.
+      schema: {type: integer}
     BorrowWaitMs:
       description: How long the request waited for a borrow. Absent if it did not wait.
       schema: {type: integer}
@@ -1567,6 +1570,7 @@ components:
       headers:
         Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}
         Borrow-Wait-Ms: {$ref: '#/components/headers/BorrowWaitMs'}
+        Forwarded-To: {$ref: '#/components/headers/ForwardedTo'}
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Receipt'}
@@ -1575,6 +1579,7 @@ components:
       headers:
         Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}
         Borrow-Wait-Ms: {$ref: '#/components/headers/BorrowWaitMs'}
+        Forwarded-To: {$ref: '#/components/headers/ForwardedTo'}
       content:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Refusal'}

@@ -28,7 +28,7 @@ final class StoreNodes {
     private final List<URI> nodes;
     private final String token;
     private final Duration timeout;
-    private volatile int preferredIndex;
+    private final PreferredNode preferredNode;
 
     /**
      * @param response null if there was no final response in time
@@ -40,6 +40,11 @@ final class StoreNodes {
 
     private record Attempt(
             int number, int nodeIndex, @Nullable HttpResponse<byte[]> response, String description) {
+        boolean wasForwarded() {
+            return response != null
+                    && response.headers().firstValue("Forwarded-To").isPresent();
+        }
+
         boolean isFinal() {
             return response != null
                     && response.statusCode() != 408
@@ -56,13 +61,14 @@ final class StoreNodes {
         this.nodes = List.copyOf(nodes);
         this.token = token;
         this.timeout = timeout;
+        this.preferredNode = new PreferredNode(nodes.size());
     }
 
     /** Sends a POST of {@code body}, or a GET if it is null. An interrupt ends the wait, and stays set. */
     Exchange sendRequest(String path, byte @Nullable [] body) {
         BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
         List<CompletableFuture<?>> attempts = new ArrayList<>();
-        int firstIndex = preferredIndex;
+        int firstIndex = preferredNode.getIndex();
         String lastFailure = null;
         long startNs = System.nanoTime();
         long nextAttemptNs = 0;
@@ -79,7 +85,7 @@ final class StoreNodes {
                 if (attempt == null) {
                     lastFailure = lastFailure == null ? "no node answered in time" : lastFailure;
                 } else if (attempt.isFinal()) {
-                    preferredIndex = attempt.nodeIndex();
+                    preferredNode.recordResponse(firstIndex, attempt.nodeIndex(), attempt.wasForwarded());
                     return new Exchange(attempt.response(), lastFailure);
                 } else {
                     lastFailure = attempt.description();
@@ -100,7 +106,8 @@ final class StoreNodes {
 
     /** Sends one POST, and ignores its outcome. */
     void sendHint(String path, byte[] body) {
-        httpClient.sendAsync(createRequest(preferredIndex, path, body), HttpResponse.BodyHandlers.discarding());
+        httpClient.sendAsync(
+                createRequest(preferredNode.getIndex(), path, body), HttpResponse.BodyHandlers.discarding());
     }
 
     private CompletableFuture<?> startAttempt(

@@ -61,6 +61,21 @@ class TillClientTest {
     }
 
     @Test
+    void forwardedAnswerMovesTheNextRequestToAnotherNode() throws IOException {
+        HttpHandler forward = exchange -> {
+            exchange.getResponseHeaders().add("Forwarded-To", "3");
+            ACCEPT.handle(exchange);
+        };
+        TillClient client = createClient(LONG_TIMEOUT, forward, forward, ACCEPT);
+
+        for (int i = 0; i < 3; i++) {
+            assertThat(client.submit(IDENTITY, SALE)).isEqualTo(ACCEPTED);
+        }
+
+        assertThat(requestedPorts).contains(servers.get(2).getAddress().getPort());
+    }
+
+    @Test
     void timeoutIsAnUnknownOutcomeOfAWriteAndAFailureOfARead() throws IOException {
         TillClient client = createClient(Duration.ofMillis(300), STAY_SILENT, createHandler(503, "{}"));
 

@@ -173,7 +173,10 @@ public final class StoreEndpoint implements Endpoint {
             lastAnswerNsByReplica[replica] = client.getTimeNs();
             Outcome outcome = parseOutcome(reply);
             if (!result.isDone()) {
-                if (attempt > 1 && client.getTimeNs() - lastAnswerNsByReplica[preferredReplica] >= MIN_HEDGE_DELAY_NS) {
+                if (reply.leaderReplica() != 0) {
+                    preferredReplica = reply.leaderReplica();
+                } else if (attempt > 1
+                        && client.getTimeNs() - lastAnswerNsByReplica[preferredReplica] >= MIN_HEDGE_DELAY_NS) {
                     preferredReplica = replica;
                     probeLeader();
                 }

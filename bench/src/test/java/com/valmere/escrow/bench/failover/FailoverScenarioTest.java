@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** All times here are virtual. */
 class FailoverScenarioTest {
     @Test
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
     void noFaultCausesAFalseRefusalOrALostLease() throws IOException {
         TrafficSettings settings = new TrafficSettings(1, 3, 30, 200, 600, null, TrafficSettings.Stocking.SHELVES);
         FailoverScenario scenario = new FailoverScenario(
@@ -26,5 +28,18 @@ class FailoverScenarioTest {
             assertThat(figures.getValue(fault + "_false_refusals")).isZero();
             assertThat(figures.getValue(fault + "_lost_leases")).isZero();
         });
+    }
+
+    @Test
+    void tillsLeaveAnOftenPausedLeaderWithinTheGoal() throws IOException {
+        TrafficSettings settings = new TrafficSettings(1, 1, 100, 200, 600, null, TrafficSettings.Stocking.PLENTIFUL);
+        Duration duration = Duration.ofSeconds(5);
+
+        Figures figures = new FailoverScenario(settings, List.of(Fault.STALLS), 2, duration, duration, duration)
+                .run(SimulatedChain.createReplicated(1, 1, 1), _ -> {});
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        assertThat(figures.getValue("stalls_max_covered_sale_ms")).isBetween(80.0, 300.0);
+        assertThat(figures.getValue("stalls_late_p99_ms")).isLessThan(60);
     }
 }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * every write has an identity. Confined to the event loop.
  */
 final class Dispatcher {
+    /** Lets a till leave a follower, which may have lost its leadership because it is slow. */
+    private static final String FORWARDED_TO_HEADER = "Forwarded-To";
+
     private static final int MAX_OPEN_CALL_COUNT = 8_192;
     private static final long MAX_OPEN_BODY_SIZE_BYTES = 8 << 20;
 
@@ -209,10 +212,11 @@ final class Dispatcher {
                         PeerRequest.newBuilder().setCall(forwarded).build(),
                         timeoutMs)
                 .thenApply(response -> new HttpResponse(
-                        response.getStatus(),
-                        response.getContentType(),
-                        response.getBody().toByteArray(),
-                        response.getHeadersMap()));
+                                response.getStatus(),
+                                response.getContentType(),
+                                response.getBody().toByteArray(),
+                                response.getHeadersMap())
+                        .withHeader(FORWARDED_TO_HEADER, Integer.toString(remoteLeader.replica())));
     }
 
     private @Nullable NodeId findRemoteLeader() {
