@@ -38,6 +38,9 @@ final class SlowLeaderDetector {
     private static final int DEMOTION_SCORE = 10;
     private static final int REFERENCE_INCIDENT_WEIGHT = 3;
     private static final long NOISE_HALF_LIFE_MS = 60_000;
+    private static final double MAX_NOISE_SCORE = 25;
+    private static final long DELAY_COUNT_HALF_LIFE_MS = 500;
+    private static final int SUSTAINED_DELAY_COUNT = 8;
     private static final long MIN_MEASUREMENT_INTERVAL_MS = 125;
     private static final long MAX_MEASUREMENT_INTERVAL_MS = 16_000;
     private static final long MIN_DEMOTION_INTERVAL_MS = 15_000;
@@ -56,6 +59,8 @@ final class SlowLeaderDetector {
     private final Backoff shortDelayBackoff;
     private final Backoff longDelayBackoff;
     private final Backoff demotionBackoff;
+    private final Backoff sustainedDelayBackoff;
+    private final DecayingValue longDelayCount;
     private final DecayingValue noiseScore;
     private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(null);
     private int remainingRecoveryRounds;
@@ -69,6 +74,9 @@ final class SlowLeaderDetector {
         this.shortDelayBackoff =
                 new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, 4 * MAX_MEASUREMENT_INTERVAL_MS);
         this.longDelayBackoff = new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, MAX_MEASUREMENT_INTERVAL_MS);
+        this.sustainedDelayBackoff =
+                new Backoff(context.loop(), MIN_MEASUREMENT_INTERVAL_MS, MAX_MEASUREMENT_INTERVAL_MS / 4);
+        this.longDelayCount = new DecayingValue(context.loop(), DELAY_COUNT_HALF_LIFE_MS);
         this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
         this.demotionBackoff = new Backoff(context.loop(), MIN_DEMOTION_INTERVAL_MS, MAX_DEMOTION_INTERVAL_MS);
         this.rpc = new Rpc<>(context, Channel.PEER_LATENCY, LatencyRequest.parser(), LatencyResponse.parser());
@@ -83,9 +91,8 @@ final class SlowLeaderDetector {
         submittedBytes += sizeBytes;
     }
 
-    /** Long delays have their own backoff, so that a machine's frequent short ones do not postpone their measurement. */
     void handleLeaderDelay(long delayMs) {
-        Backoff backoff = delayMs >= 2 * settings.slowResponseMs() ? longDelayBackoff : shortDelayBackoff;
+        Backoff backoff = classifyDelay(delayMs);
         if (measurement.isDone() && replica.isLeader() && backoff.hasElapsed() && demotionBackoff.hasElapsed()) {
             measurement = continueMeasurement(0, settings.latencyMarginMs()).thenRun(backoff::startDelay);
         }
@@ -96,6 +103,15 @@ final class SlowLeaderDetector {
             scheduleRecoveryRound();
         }
         remainingRecoveryRounds = RECOVERY_ROUND_COUNT;
+    }
+
+    /** Each severity has its own backoff, so that a busy machine's ordinary delays do not postpone a fault's measurement. */
+    private Backoff classifyDelay(long delayMs) {
+        if (delayMs < 2 * settings.slowResponseMs()) {
+            return shortDelayBackoff;
+        }
+        longDelayCount.setValue(longDelayCount.getValue() + 1);
+        return longDelayCount.getValue() >= SUSTAINED_DELAY_COUNT ? sustainedDelayBackoff : longDelayBackoff;
     }
 
     private CompletableFuture<Void> continueMeasurement(int previousScore, long marginMs) {
@@ -157,7 +173,8 @@ final class SlowLeaderDetector {
                 .compareNodes(context.loop(), caller, getThirdMember(caller), gate::pingPeer)
                 .thenApply(lateProbes -> LatencyResponse.newBuilder()
                         .setCallerIncidentCount(countIncidents(lateProbes.suspect()))
-                        .setReferenceIncidentCount(countIncidents(lateProbes.reference()))
+                        .setReferenceIncidentCount(
+                                isMostlyLate(lateProbes.suspect()) ? 0 : countIncidents(lateProbes.reference()))
                         .build());
     }
 
@@ -175,9 +192,14 @@ final class SlowLeaderDetector {
         if (response.getReferenceIncidentCount() < PROBE_COUNT / PROBES_PER_INCIDENT
                 || response.getCallerIncidentCount() > 0) {
             // Otherwise the reference is down or slow, which says nothing about the noise.
-            noiseScore.setValue(noiseScore.getValue() + referenceScore);
+            noiseScore.setValue(Math.min(noiseScore.getValue() + referenceScore, MAX_NOISE_SCORE));
         }
         return response.getCallerIncidentCount() - referenceScore;
+    }
+
+    /** Beside such a caller, the reference's occasional delays are insignificant. */
+    private static boolean isMostlyLate(BitSet lateProbes) {
+        return lateProbes.cardinality() >= PROBE_COUNT * 2 / 3;
     }
 
     private static int countIncidents(BitSet lateProbes) {

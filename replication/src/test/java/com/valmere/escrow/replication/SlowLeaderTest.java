@@ -71,6 +71,24 @@ class SlowLeaderTest {
     }
 
     @Test
+    void replacesAnOftenPausedLeaderOnABusyMachine() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = startLoad(TestGroup.start(seed, RaftSettings.STORE));
+            RandomGenerator random = group.simulator.createRandom();
+            group.simulator
+                    .getNetwork()
+                    .setConditions((_, _) -> LinkConditions.LOCAL.withRoundTripMs(random.nextDouble() < 0.03 ? 50 : 0));
+            group.simulator.runFor(60_000);
+            List<Member> successors = recordNewLeaders(group);
+
+            injectFault(group, group.awaitLeader(), Fault.FREQUENT_PAUSES);
+
+            assertThat(group.simulator.tryRunUntil(() -> !successors.isEmpty(), 8_000))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void replacesAPausedShardLeaderWithinHalfOfABorrowsTimeout() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             TestGroup group = TestGroup.start(seed, RaftSettings.SHARD);
