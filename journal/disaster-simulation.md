@@ -22,7 +22,7 @@ runs the production `Salvage` class, whose only access to the world is `NodeAcce
 
 ## What it found
 
-About 5,200 seeds ran, on successive commits. Nearly every bug needed two disasters, or a till's retry on another branch.
+About 5,800 seeds ran, on successive commits. Nearly every bug needed two disasters, or a till's retry on another branch.
 
 | Bug | Seeds | Fix |
 |---|---|---|
@@ -48,5 +48,5 @@ About 5,200 seeds ran, on successive commits. Nearly every bug needed two disast
 
 | Defect | Seeds |
 |---|---|
-| Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 of 900 |
-| A fork overwrites a sale that was acknowledged less than 200 ms before the intact peer crashed, if it is its branch's first commit, and the audit passes. A follower that never learned of the commit cannot tell it from an abandoned entry. | 2 of 1,700 |
+| Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
+| A fork overwrites a sale that was acknowledged less than 200 ms before the intact peer crashed, if it is its branch's first commit, and the audit passes. A follower that never learned of the commit cannot tell it from an abandoned entry. Recording a range's first commit at once would narrow the window, for one fsync on the loop a range; not tried. | 3 of 2,300 |
