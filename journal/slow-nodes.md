@@ -48,6 +48,9 @@ Two runs of nine real nodes, three minutes each at a load average above 100 on 3
 without a fault. The costs: an idle shard sends four times the heartbeats, and a pause of 300 ms of its leader alone now causes an
 election. A long command does not, because the followers apply it too, and extend their timeout.
 
+With all the fixes below, `stalls` on six real nodes of a busy machine moved the leader in each of three rounds, and the longest
+wait was 237 ms. The worst round's p99 from 2 s was 109 ms, against 46 without a fault, which misses the goal of 1.5 times.
+
 ## Wrong guesses
 
 - **Each measurement can stand alone.** With a random node always paused for 100 to 300 ms, the leader lost its leadership. The
