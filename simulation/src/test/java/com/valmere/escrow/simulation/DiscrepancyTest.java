@@ -2,16 +2,20 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The excess returns and parked points that the hubs of a simulated chain list. */
 class DiscrepancyTest extends ChainFixture {
+    private static final long CHECKPOINT_WAIT_MS = 40_000;
+
     @Test
     void listsReturnsAtTwoCutOffStoresThatTogetherExceedTheirOriginal() {
         int sequence = sellItems(1, 1).get("sequence").asInt();
@@ -51,6 +55,70 @@ class DiscrepancyTest extends ChainFixture {
 
             assertThat(listDiscrepancies()).hasSize(1);
         }
+    }
+
+    @Test
+    void aRestartResumesAtTheCheckpointAndKeepsTheListAndTheIndex() {
+        int sequence = sellItems(1, 1).get("sequence").asInt();
+        returnItems(2, 1, sequence);
+        Map<String, ?> unknownSale = Map.of("store", 1, "till", "unknown-till", "sequence", 1);
+        postOperation(2, "/v1/returns", Map.of("lines", createLines(1), "original", unknownSale));
+        simulator.runFor(CHECKPOINT_WAIT_MS);
+        List<NodeId> resendingNodes = new ArrayList<>();
+        simulator.getNetwork().addFilter((sender, _, channel, payload) -> {
+            if (channel == Channel.HISTORY && payload.toStringUtf8().contains("unknown-till")) {
+                resendingNodes.add(sender);
+            }
+            return true;
+        });
+
+        for (NodeId node : List.of(NodeId.ofHub(1, 1), NodeId.ofHub(1, 2), NodeId.ofHub(2, 1), NodeId.ofHub(3, 1))) {
+            simulator.getHost(node).losePower();
+            cluster.startNode(node);
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+        returnItems(3, 1, sequence);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(resendingNodes).isEmpty();
+        assertThat(listDiscrepancies())
+                .map(excess -> excess.get("reversals").size())
+                .containsExactlyInAnyOrder(1, 2);
+    }
+
+    @Test
+    void aCorruptCheckpointOrARefillCausesAScanFromTheStart() throws IOException {
+        returnItems(2, 2, sellItems(1, 1).get("sequence").asInt());
+        simulator.runFor(CHECKPOINT_WAIT_MS);
+
+        for (int shard = 1; shard <= 2; shard++) {
+            for (NodeId node : NodeId.ofHub(1, shard).getGroupMembers()) {
+                simulator.getHost(node).crash();
+                if (shard == 1) {
+                    simulator.getHost(node).getDisk().flipBit("archive/reversals.checkpoint", 80);
+                } else {
+                    simulator.getHost(node).wipeDisk();
+                }
+                cluster.startNode(node);
+                simulator.runFor(2 * SETTLE_TIME_MS);
+            }
+            assertThat(listDiscrepancies())
+                    .map(excess -> excess.get("reversals").size())
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
+    void aReturnOfAnUnknownSaleLeavesTheListOnceItIsPruned() {
+        returnItems(2, 1, 999);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listDiscrepancies()).hasSize(1);
+
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isEqualTo(1);
+        simulator.runFor(COMPACTION_TIME_MS + CHECKPOINT_WAIT_MS);
+
+        assertThat(listDiscrepancies()).isEmpty();
     }
 
     @Test

@@ -119,9 +119,10 @@ public final class ArchiveService {
             case SALVAGE_PAGE -> recovery.salvagePage(request).thenApply(response::setRendered);
             case GET_CLOSED_POSITION ->
                 recovery.getClosedPosition(request.getGetClosedPosition()).thenApply(response::setClosedPosition);
-            case ADD_REVERSALS ->
+            case ADD_REVERSALS -> excessReturns.receiveBatch(request.getAddReversals());
+            case DISCARD_INCARNATION ->
                 excessReturns
-                        .addReversals(request.getAddReversals().getReversalsList())
+                        .discardIncarnation(request.getDiscardIncarnation())
                         .thenApply(response::setIncarnation);
             case FLUSH_REVERSALS -> reversals.flushReversals().thenApply(response::addAllReceiverIncarnations);
             case LIST_EXCESS_RETURNS ->

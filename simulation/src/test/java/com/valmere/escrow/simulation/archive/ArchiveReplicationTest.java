@@ -60,6 +60,7 @@ class ArchiveReplicationTest {
         cluster.simulator.runFor(COMPACTION_WAIT_MS);
 
         assertThat(cluster.getArchiveHost(2, 1).getDisk().listAllPaths())
+                .filteredOn(path -> !path.endsWith("reversals.checkpoint"))
                 .singleElement()
                 .asString()
                 .endsWith("1-0.block");

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.archive.discrepancy;
 
 import com.valmere.escrow.hub.wire.ExcessReturn;
+import com.valmere.escrow.hub.wire.FinderCheckpoint;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation.OriginalSale;
@@ -42,6 +43,36 @@ final class ExcessReturns {
     private final Map<Integer, Set<ExcessReturn>> excessByOriginalStore = new HashMap<>();
     private long totalSizeBytes;
     private long sizeAtEvictionBytes;
+
+    ExcessReturns(FinderCheckpoint checkpoint) {
+        sizeAtEvictionBytes = checkpoint.getSizeAtEvictionBytes();
+        for (ExcessReturn excess : checkpoint.getExcessReturnsList()) {
+            if (excess.getIncompleteStore() == 0) {
+                addExcess(excess);
+            } else {
+                markIncomplete(excess.getIncompleteStore());
+            }
+        }
+    }
+
+    synchronized void saveTo(FinderCheckpoint.Builder checkpoint) {
+        checkpoint.setSizeAtEvictionBytes(sizeAtEvictionBytes);
+        excessById.values().stream()
+                .filter(excess -> excess.getIncompleteStore() != 0)
+                .forEach(checkpoint::addExcessReturns);
+        for (Usage usage : usageByStore.values()) {
+            usage.ids.forEach(id -> checkpoint.addExcessReturns(excessById.get(id)));
+        }
+    }
+
+    /** Removes each entry without an original whose reversals all satisfy {@code isPruned}. */
+    synchronized void removePrunedReversals(Predicate<Reversal> isPruned) {
+        List<ExcessReturn> expired = excessById.values().stream()
+                .filter(excess -> excess.getIncompleteStore() == 0 && !excess.getIsOriginalFound())
+                .filter(excess -> excess.getReversalsList().stream().allMatch(isPruned))
+                .toList();
+        expired.forEach(excess -> removeById(excess.getId()));
+    }
 
     /** Returns an estimate of the memory that {@code reversal} takes, which is above its serialized size. */
     static long estimateSizeBytes(Reversal reversal) {
@@ -107,12 +138,7 @@ final class ExcessReturns {
 
     private synchronized void putExcess(ExcessReturn excess) {
         removeById(excess.getId());
-        excessById.put(excess.getId(), excess);
-        excessByOriginalStore
-                .computeIfAbsent(getOriginalStore(excess), _ -> new ReferenceLinkedOpenHashSet<>())
-                .add(excess);
-        Usage usage = updateUsage(excess, 1);
-        usage.ids.add(excess.getId());
+        Usage usage = addExcess(excess);
         while (usage.ids.size() > 1
                 && usage.sizeBytes
                         > (totalSizeBytes > MAX_TOTAL_SIZE_BYTES ? MIN_STORE_SIZE_BYTES : MAX_STORE_SIZE_BYTES)) {
@@ -120,6 +146,16 @@ final class ExcessReturns {
             markIncomplete(getStore(excess));
             sizeAtEvictionBytes = totalSizeBytes;
         }
+    }
+
+    private Usage addExcess(ExcessReturn excess) {
+        excessById.put(excess.getId(), excess);
+        excessByOriginalStore
+                .computeIfAbsent(getOriginalStore(excess), _ -> new ReferenceLinkedOpenHashSet<>())
+                .add(excess);
+        Usage usage = updateUsage(excess, 1);
+        usage.ids.add(excess.getId());
+        return usage;
     }
 
     private void removeById(long id) {

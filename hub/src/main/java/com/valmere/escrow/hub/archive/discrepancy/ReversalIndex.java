@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.archive.discrepancy;
 import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.wire.FinderCheckpoint;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.hub.wire.Reversals;
 import com.valmere.escrow.runtime.Disk;
@@ -10,9 +11,11 @@ import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * The reversals of this node's sales, on disk, in one file for each {@link Page}. The archive maps a sale's identity to
  * its position, so a lookup reads one small file, however long the history is.
  *
- * <p>An index starts empty and is never synced. It reads only the files that it wrote, and verifies each against a
- * checksum in memory, so neither a crash nor a restored directory can affect it. Blocking, for one thread at a time.
+ * <p>Files are append-only. A read verifies the prefix that the index knows against its checksum, and ignores the rest,
+ * so writes that follow a checkpoint leave it valid. Blocking, for one thread at a time.
  */
 final class ReversalIndex {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReversalIndex.class);
@@ -51,11 +54,33 @@ final class ReversalIndex {
     private final Disk directory;
     private final NavigableMap<Page, Fingerprint> fingerprintByPage =
             new TreeMap<>(Comparator.comparingInt(Page::store).thenComparingLong(Page::number));
+    private final Set<Page> unsyncedPages = new LinkedHashSet<>();
     private boolean hasDeletedOldFiles;
     private boolean isCorrupt;
 
-    ReversalIndex(Disk directory) {
+    ReversalIndex(Disk directory, FinderCheckpoint checkpoint) {
         this.directory = directory;
+        checkpoint
+                .getPagesList()
+                .forEach(page -> fingerprintByPage.put(
+                        new Page(page.getStore(), page.getNumber()),
+                        new Fingerprint(page.getSizeBytes(), page.getChecksum())));
+    }
+
+    /** Makes the files durable, and adds their fingerprints to {@code checkpoint}. */
+    void saveTo(FinderCheckpoint.Builder checkpoint) throws IOException {
+        for (Page page : unsyncedPages) {
+            try (DiskFile file = directory.openFile(page.getFileName())) {
+                file.sync();
+            }
+        }
+        directory.syncDirectory();
+        unsyncedPages.clear();
+        fingerprintByPage.forEach((page, fingerprint) -> checkpoint.addPages(FinderCheckpoint.IndexPage.newBuilder()
+                .setStore(page.store())
+                .setNumber(page.number())
+                .setSizeBytes(fingerprint.sizeBytes())
+                .setChecksum(fingerprint.checksum())));
     }
 
     /** Returns whether a read has found a file lost or changed. The index must then be replaced. */
@@ -84,10 +109,14 @@ final class ReversalIndex {
         }
         deleteOldFilesOnce();
         ByteString content = message.toByteString();
+        int offset = fingerprintByPage
+                .getOrDefault(page, Fingerprint.of(ByteString.EMPTY))
+                .sizeBytes();
         try (DiskFile file = directory.openFile(page.getFileName())) {
-            file.write(0, content.asReadOnlyByteBuffer());
+            file.write(offset, content.substring(offset).asReadOnlyByteBuffer());
         }
         fingerprintByPage.put(page, Fingerprint.of(content));
+        unsyncedPages.add(page);
         return true;
     }
 
@@ -98,6 +127,7 @@ final class ReversalIndex {
         for (Page page : List.copyOf(pages.keySet())) {
             directory.delete(page.getFileName());
             pages.remove(page);
+            unsyncedPages.remove(page);
         }
     }
 
@@ -117,7 +147,9 @@ final class ReversalIndex {
 
     private void deleteOldFilesOnce() throws IOException {
         if (!hasDeletedOldFiles) {
-            for (String name : directory.listFiles()) {
+            Set<String> unknownFiles = new LinkedHashSet<>(directory.listFiles());
+            fingerprintByPage.keySet().forEach(page -> unknownFiles.remove(page.getFileName()));
+            for (String name : unknownFiles) {
                 directory.delete(name);
             }
             hasDeletedOldFiles = true;
