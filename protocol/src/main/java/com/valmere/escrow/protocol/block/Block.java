@@ -156,6 +156,11 @@ public final class Block {
         return readInt(bytes, CHECKSUM_OFFSET);
     }
 
+    /** Returns this block with {@code is_full} set, so that no node encodes it again. */
+    public Block markFull() {
+        return assemble(bytes.byteAt(0), header.toBuilder().setIsFull(true), getBody());
+    }
+
     /** Returns the bytes that {@code fetch} asks for, or those of them that exist. */
     public Chunk createChunk(Fetch fetch, long serviceTimeMs) {
         int start = Math.clamp(fetch.getOffset(), 0, bytes.size());

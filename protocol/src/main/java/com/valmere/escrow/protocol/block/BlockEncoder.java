@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockEncoder {
     /** Large enough that the dictionaries cost few bytes a sale; small enough to decode for one lookup. */
-    static final int MAX_OPERATION_COUNT = 32_768;
+    public static final int MAX_OPERATION_COUNT = 32_768;
 
     static final int MAX_LINE_COUNT = 400_000;
     private static final int MAX_TEXT_SIZE_BYTES = 1 << 20;

@@ -13,27 +13,27 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The history that this node holds. A position is visible only once everything up to it is fsynced.
  *
- * <p>A full block goes straight to a file. A small one goes to the {@link Journal}, and a periodic compaction merges
- * each store's small blocks into its last file. Confined to the event loop, except where a method says otherwise.
+ * <p>A full block goes straight to a file. A small one goes to the {@link Journal}, and a periodic compaction passes
+ * each store's small blocks to the {@link Compactor}. Confined to the event loop, except where a method says otherwise.
  */
 public final class ArchiveStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveStorage.class);
@@ -45,10 +45,15 @@ public final class ArchiveStorage {
     private static final int MAX_CONCURRENT_COMPACTIONS = 2;
     private static final int MAX_CONCURRENT_WRITES = 4;
 
+    private interface BlockReader<T> {
+        T readFile(int store, long afterPosition) throws IOException;
+    }
+
     private final EventLoop loop;
     private final BlockFiles files;
     private final Journal journal;
-    private final Int2ObjectSortedMap<StoreHistory> histories = new Int2ObjectAVLTreeMap<>();
+    private final Map<Integer, StoreHistory> histories = new ConcurrentHashMap<>();
+    private final Compactor compactor = new Compactor(this);
     private final TaskQueue writes = new TaskQueue(MAX_CONCURRENT_WRITES);
     private final List<IntConsumer> positionListeners = new CopyOnWriteArrayList<>();
     private Consumer<Extent> corruptionListener = _ -> {};
@@ -77,7 +82,7 @@ public final class ArchiveStorage {
     }
 
     public int[] getStores() {
-        return histories.keySet().toIntArray();
+        return histories.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
     }
 
     public long getPosition(int store) {
@@ -136,7 +141,9 @@ public final class ArchiveStorage {
             throw new IllegalArgumentException(block + " does not start at position " + history.getPosition());
         }
         if (block.getHeader().getIsFull()) {
-            return compactTail(history).thenCompose(_ -> writeFiles(history, () -> List.of(block)));
+            return compactTail(history)
+                    .thenCompose(_ -> history.getFileWrites().submit(() -> mergeRuns(history, true)))
+                    .thenCompose(_ -> writeFiles(history, () -> List.of(block)));
         }
         if (journaledSizeBytes >= COMPACTION_THRESHOLD_BYTES) {
             compactJournal();
@@ -169,15 +176,9 @@ public final class ArchiveStorage {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
-            return writeFiles(
-                            history, () -> List.of(BlockEncoder.createPrunedBlock(0, position, readHeaders(oldFiles))))
-                    .thenCompose(_ -> loop.runInBackground(() -> {
-                        for (Extent file : oldFiles.subList(1, oldFiles.size())) {
-                            files.deleteBlock(store, file.afterPosition());
-                        }
-                        return position;
-                    }))
-                    .thenAccept(history::markPruned);
+            return replaceFiles(
+                            history, oldFiles, () -> BlockEncoder.createPrunedBlock(0, position, readHeaders(oldFiles)))
+                    .thenRun(() -> history.markPruned(position));
         });
     }
 
@@ -192,16 +193,7 @@ public final class ArchiveStorage {
 
     /** Returns a block that covers at least {@code extent}. Blocking and thread-safe. */
     public Block readBlock(Extent extent) throws IOException {
-        if (extent.tailBlock() != null) {
-            return extent.tailBlock();
-        }
-        try {
-            Block block = files.readBlock(extent.store(), extent.afterPosition());
-            checkCoverage(block.getHeader(), extent);
-            return block;
-        } catch (IOException e) {
-            throw reportCorruption(extent, e);
-        }
+        return extent.tailBlock() != null ? extent.tailBlock() : readFile(extent, files::readBlock, Block::getHeader);
     }
 
     /** Decodes the operations of {@code extent} that follow {@code afterPosition}. Blocking and thread-safe. */
@@ -212,16 +204,9 @@ public final class ArchiveStorage {
 
     /** Returns the header of {@link #readBlock}'s result. Blocking and thread-safe. */
     public BlockHeader readHeader(Extent extent) throws IOException {
-        if (extent.tailBlock() != null) {
-            return extent.tailBlock().getHeader();
-        }
-        try {
-            BlockHeader header = files.readHeader(extent.store(), extent.afterPosition());
-            checkCoverage(header, extent);
-            return header;
-        } catch (IOException e) {
-            throw reportCorruption(extent, e);
-        }
+        return extent.tailBlock() != null
+                ? extent.tailBlock().getHeader()
+                : readFile(extent, files::readHeader, header -> header);
     }
 
     /** Blocking and thread-safe. */
@@ -233,10 +218,28 @@ public final class ArchiveStorage {
         return headers;
     }
 
-    private static void checkCoverage(BlockHeader header, Extent extent) throws MalformedBlockException {
-        if (header.getLastPosition() < extent.lastPosition()) {
-            throw new MalformedBlockException("the file ends at position " + header.getLastPosition());
+    /** Follows the merges that have replaced the file of {@code extent}, also during the read. */
+    private <T> T readFile(Extent extent, BlockReader<T> reader, Function<T, BlockHeader> getHeader)
+            throws IOException {
+        StoreHistory history = getHistory(extent.store());
+        Extent file = history.resolveFile(extent);
+        T content;
+        try {
+            content = reader.readFile(file.store(), file.afterPosition());
+            long lastPosition = getHeader.apply(content).getLastPosition();
+            if (lastPosition < extent.lastPosition()) {
+                throw new MalformedBlockException("the file ends at position " + lastPosition);
+            }
+        } catch (IOException e) {
+            if (history.resolveFile(extent).equals(file)) {
+                throw reportCorruption(file, e);
+            }
+            return readFile(extent, reader, getHeader);
         }
+        if (!file.equals(extent) && getHeader.apply(content).getIsPruned()) {
+            throw new IOException(extent + " was pruned during the read");
+        }
+        return content;
     }
 
     private IOException reportCorruption(Extent extent, IOException cause) {
@@ -249,7 +252,7 @@ public final class ArchiveStorage {
     }
 
     private void recoverFiles(StoreHistory history, LongSortedSet starts) {
-        starts.forEach(start -> history.addFile(history.getFiledPosition(), start));
+        history.restoreFiles(starts);
         try {
             BlockHeader header = files.readHeader(history.getStore(), starts.lastLong());
             history.addFile(header.getAfterPosition(), header.getLastPosition());
@@ -294,30 +297,48 @@ public final class ArchiveStorage {
             Extent lastFile = history.getLastFile();
             return tail.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : writeFiles(history, () -> mergeTail(lastFile, tail));
+                    : writeFiles(history, () -> compactor.encodeTail(lastFile, tail))
+                            .thenCompose(_ -> mergeRuns(history, false));
         });
     }
 
-    private List<Block> mergeTail(@Nullable Extent lastFile, List<Block> tail) throws MalformedBlockException {
-        long lastPosition = tail.getLast().getLastPosition();
-        if (lastFile != null) {
-            try {
-                if (!readHeader(lastFile).getIsFull()) {
-                    List<Block> blocks = new ArrayList<>(tail);
-                    blocks.addFirst(readBlock(lastFile));
-                    return BlockMerger.merge(blocks, lastFile.afterPosition(), lastPosition);
-                }
-            } catch (IOException e) {
-                LOGGER.warn("Compacting without the last file: {}", e.getMessage());
-            }
-        }
-        try {
-            return BlockMerger.merge(tail, lastFile == null ? 0 : lastFile.lastPosition(), lastPosition);
-        } catch (MalformedBlockException e) {
-            // Ingest checks checksums only. One store's invalid block must not keep the shared journal from shrinking.
-            LOGGER.error("Storing blocks without compaction: {}", e.getMessage());
-            return tail;
-        }
+    /** Never fails, because the runs stay valid without the merge. */
+    private CompletableFuture<Void> mergeRuns(StoreHistory history, boolean isFinal) {
+        List<Extent> allFiles = getExtents(history.getStore(), 0, history.getFiledPosition());
+        return writes.submit(() -> loop.runInBackground(() -> compactor.mergeRuns(allFiles, isFinal)))
+                .thenCompose(merged -> merged.map(block -> replaceFiles(
+                                history,
+                                history.getExtents(block.getAfterPosition(), block.getLastPosition()),
+                                () -> block))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)))
+                .exceptionally(failure -> {
+                    LOGGER.warn("Cannot merge the files of store {}: {}", history.getStore(), failure.toString());
+                    return null;
+                });
+    }
+
+    /** Overwrites the first of {@code oldFiles} with a block that covers them all, and deletes the others. */
+    private CompletableFuture<Void> replaceFiles(
+            StoreHistory history, List<Extent> oldFiles, Callable<Block> blockSupplier) {
+        return deleteObsoleteFiles(history)
+                .thenCompose(_ -> writeFiles(history, () -> List.of(blockSupplier.call())))
+                .thenCompose(_ -> {
+                    history.setObsoleteFiles(oldFiles.subList(1, oldFiles.size()));
+                    return deleteObsoleteFiles(history);
+                });
+    }
+
+    /** Deletes durably in ascending order, so that after a power loss each remaining file still reaches the next one. */
+    private CompletableFuture<Void> deleteObsoleteFiles(StoreHistory history) {
+        List<Extent> obsoleteFiles = history.getObsoleteFiles();
+        return loop.runInBackground(() -> {
+                    for (Extent file : obsoleteFiles) {
+                        files.deleteBlock(file.store(), file.afterPosition());
+                        files.syncDeletions();
+                    }
+                    return List.<Extent>of();
+                })
+                .thenAccept(history::setObsoleteFiles);
     }
 
     private CompletableFuture<Void> writeMergedFiles(

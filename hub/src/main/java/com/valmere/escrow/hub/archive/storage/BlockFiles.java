@@ -59,8 +59,13 @@ final class BlockFiles {
                 file -> file.write(0, block.getBytes().asReadOnlyByteBuffer()));
     }
 
-    void deleteBlock(int store, long afterPosition) throws IOException {
+    /** Excludes {@link #openExisting}, which would create the file again if it were deleted after the check. */
+    synchronized void deleteBlock(int store, long afterPosition) throws IOException {
         directory.delete(formatName(store, afterPosition));
+    }
+
+    void syncDeletions() throws IOException {
+        directory.syncDirectory();
     }
 
     Block readBlock(int store, long afterPosition) throws IOException {
@@ -84,7 +89,7 @@ final class BlockFiles {
         return UnsafeByteOperations.unsafeWrap(DiskFiles.readPrefix(file, maxSizeBytes));
     }
 
-    private DiskFile openExisting(int store, long afterPosition) throws IOException {
+    private synchronized DiskFile openExisting(int store, long afterPosition) throws IOException {
         String name = formatName(store, afterPosition);
         if (!directory.exists(name)) {
             throw new MalformedBlockException(name + " is missing");

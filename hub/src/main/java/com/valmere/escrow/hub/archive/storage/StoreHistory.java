@@ -2,11 +2,14 @@ package com.valmere.escrow.hub.archive.storage;
 
 import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class StoreHistory {
     private final int store;
     private final TaskQueue fileWrites = new TaskQueue(1);
-    /** The start of each file, and the end of the last one. */
-    private final LongSortedSet fileBoundaries = new LongAVLTreeSet(new long[] {0});
+    /** The start of each file, and the end of the last one. Copied on write, so that a reader's snapshot costs nothing. */
+    private volatile long[] fileBoundaries = {0};
+
+    /** The files that a preceding file now covers, and that are not deleted yet. */
+    private List<Extent> obsoleteFiles = List.of();
 
     private final List<Block> tail = new ArrayList<>();
 
@@ -42,7 +48,7 @@ final class StoreHistory {
     }
 
     long getFiledPosition() {
-        return fileBoundaries.lastLong();
+        return fileBoundaries[fileBoundaries.length - 1];
     }
 
     /** Returns the position up to which operations may have been deleted. */
@@ -53,7 +59,7 @@ final class StoreHistory {
     /** Records a checkpoint, and returns the files that it covers, unless those are pruned already. */
     List<Extent> advanceCheckpoint(long position) {
         checkpointPosition = Math.max(checkpointPosition, position);
-        long end = fileBoundaries.headSet(checkpointPosition + 1).lastLong();
+        long end = fileBoundaries[findFloorIndex(fileBoundaries, checkpointPosition)];
         return end > prunedFilePosition ? getExtents(0, end) : List.of();
     }
 
@@ -63,6 +69,30 @@ final class StoreHistory {
 
     void markPruned(long position) {
         prunedFilePosition = position;
+    }
+
+    List<Extent> getObsoleteFiles() {
+        return obsoleteFiles;
+    }
+
+    void setObsoleteFiles(List<Extent> files) {
+        obsoleteFiles = files;
+    }
+
+    /** Records the files that end at the ascending {@code positions}. */
+    void restoreFiles(LongSortedSet positions) {
+        fileBoundaries = LongStream.concat(
+                        LongStream.of(0), positions.longStream().filter(position -> position > 0))
+                .toArray();
+    }
+
+    /** Returns the file that now holds the start of {@code file}. Thread-safe. */
+    Extent resolveFile(Extent file) {
+        long[] boundaries = fileBoundaries;
+        int index = findFloorIndex(boundaries, file.afterPosition());
+        return boundaries[index] == file.afterPosition()
+                ? file
+                : new Extent(store, boundaries[index], boundaries[index + 1], null);
     }
 
     List<Block> copyTail() {
@@ -78,30 +108,53 @@ final class StoreHistory {
 
     /** Records a file with exactly this range, which may replace a shorter file or a prefix of the tail. */
     void addFile(long afterPosition, long lastPosition) {
-        fileBoundaries.subSet(afterPosition, lastPosition).clear();
-        fileBoundaries.add(afterPosition);
-        fileBoundaries.add(lastPosition);
+        long[] old = fileBoundaries;
+        LongArrayList boundaries = new LongArrayList(old);
+        int index = findFloorIndex(old, afterPosition - 1) + 1;
+        boundaries.removeElements(index, findFloorIndex(old, lastPosition) + 1);
+        boundaries.addElements(index, new long[] {afterPosition, lastPosition});
+        fileBoundaries = boundaries.toLongArray();
         tail.removeIf(block -> block.getLastPosition() <= lastPosition);
     }
 
     @Nullable
     Extent getLastFile() {
         long filedPosition = getFiledPosition();
-        return fileBoundaries.size() == 1
+        return fileBoundaries.length == 1
                 ? null
                 : getExtents(filedPosition - 1, filedPosition).getFirst();
     }
 
-    /** Returns, in order, the extents that overlap {@code (afterPosition, lastPosition]}. */
+    /** Returns, in order, the extents that overlap {@code (afterPosition, lastPosition]}, without visiting each file. */
     List<Extent> getExtents(long afterPosition, long lastPosition) {
+        long[] boundaries = fileBoundaries;
+        int firstIndex = findFloorIndex(boundaries, afterPosition);
+        int fileCount = Math.min(findFloorIndex(boundaries, lastPosition - 1) + 1, boundaries.length - 1) - firstIndex;
+        List<Extent> tailExtents = getTailExtents(afterPosition, lastPosition);
+        return new AbstractList<>() {
+            @Override
+            public int size() {
+                return fileCount + tailExtents.size();
+            }
+
+            @Override
+            public Extent get(int index) {
+                return Objects.checkIndex(index, size()) < fileCount
+                        ? new Extent(store, boundaries[firstIndex + index], boundaries[firstIndex + index + 1], null)
+                        : tailExtents.get(index - fileCount);
+            }
+        };
+    }
+
+    /** Returns the index of the last boundary at or below {@code position}, or -1. */
+    private static int findFloorIndex(long[] boundaries, long position) {
+        int index = Arrays.binarySearch(boundaries, position);
+        return index >= 0 ? index : -index - 2;
+    }
+
+    private List<Extent> getTailExtents(long afterPosition, long lastPosition) {
         List<Extent> extents = new ArrayList<>();
-        long start = fileBoundaries.headSet(afterPosition + 1).lastLong();
-        LongIterator ends = fileBoundaries.iterator(start);
-        while (start < lastPosition && ends.hasNext()) {
-            long end = ends.nextLong();
-            extents.add(new Extent(store, start, end, null));
-            start = end;
-        }
+        long start = getFiledPosition();
         for (Block block : tail) {
             if (start < lastPosition && block.getLastPosition() > afterPosition) {
                 extents.add(new Extent(store, start, block.getLastPosition(), block));
