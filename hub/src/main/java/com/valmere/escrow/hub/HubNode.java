@@ -2,7 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.api.QueryParameters;
-import com.valmere.escrow.hub.archive.ArchiveService;
+import com.valmere.escrow.hub.archive.Archive;
 import com.valmere.escrow.hub.directory.DirectoryPublisher;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
@@ -44,10 +44,14 @@ public final class HubNode implements Node {
     private final Ledger ledger;
     private final Replica<CommandResult> replica;
     private final LedgerRouter router;
-    private final ArchiveService archive;
+    private final Archive archive;
 
     private HubNode(
-            NodeContext context, NodeContext gatewayContext, Replica.Factory replicaFactory, HubSettings settings) {
+            NodeContext context,
+            NodeContext gatewayContext,
+            NodeContext archiveContext,
+            Replica.Factory replicaFactory,
+            HubSettings settings) {
         this.context = context;
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
@@ -61,7 +65,7 @@ public final class HubNode implements Node {
                 new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
-        this.archive = ArchiveService.start(context, router, ledger);
+        this.archive = new Archive(archiveContext, context.loop(), router, ledger);
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);
@@ -80,13 +84,17 @@ public final class HubNode implements Node {
 
     /** Restores the shard from the disk, and starts every service. */
     public static HubNode start(NodeContext context, Replica.Factory replicaFactory, HubSettings settings) {
-        return start(context, context, replicaFactory, settings);
+        return start(context, context, context, replicaFactory, settings);
     }
 
-    /** The same, with the gateway on the event loop of {@code gatewayContext}, where the ledger's work cannot delay it. */
+    /** The same, with the gateway and the archive on event loops of their own. */
     public static HubNode start(
-            NodeContext context, NodeContext gatewayContext, Replica.Factory replicaFactory, HubSettings settings) {
-        return new HubNode(context, gatewayContext, replicaFactory, settings);
+            NodeContext context,
+            NodeContext gatewayContext,
+            NodeContext archiveContext,
+            Replica.Factory replicaFactory,
+            HubSettings settings) {
+        return new HubNode(context, gatewayContext, archiveContext, replicaFactory, settings);
     }
 
     @Override

@@ -23,6 +23,14 @@ public final class Futures {
                 (value, failure) -> loop.execute(failure == null ? () -> onSuccess.accept(value) : onFailure));
     }
 
+    /** Starts {@code call} on {@code calleeLoop}. The result completes on {@code callerLoop}. */
+    public static <T> CompletableFuture<T> callOnLoop(
+            EventLoop calleeLoop, EventLoop callerLoop, Supplier<CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(call, calleeLoop)
+                .thenCompose(future -> future)
+                .whenCompleteAsync((_, _) -> {}, callerLoop);
+    }
+
     /** Returns a future that completes on {@code loop} after {@code delayMs}. */
     public static CompletableFuture<Void> createTimer(EventLoop loop, long delayMs) {
         CompletableFuture<Void> result = new CompletableFuture<>();

@@ -68,9 +68,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.haltHandler = haltHandler;
     }
 
-    /** Returns a loop for a node's peer connections, beside the one that runs its logic. */
-    public static NettyEventLoop createNetworkLoop(BiConsumer<String, Throwable> haltHandler) {
-        return new NettyEventLoop("node-network", 1, 0, haltHandler);
+    /** Returns a loop for one part of a node, beside the one that runs its logic. */
+    public static NettyEventLoop createSecondaryLoop(
+            String threadName, int maxBackgroundThreadCount, BiConsumer<String, Throwable> haltHandler) {
+        return new NettyEventLoop(threadName, maxBackgroundThreadCount, 0, haltHandler);
     }
 
     @Override

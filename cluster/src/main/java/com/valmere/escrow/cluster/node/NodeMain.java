@@ -66,14 +66,13 @@ public final class NodeMain {
         byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
                 .giftCardSecret();
         NodeProcess process = new NodeProcess(config, NodeMain::halt);
-        process.start(context ->
-                startNode(context, process.createNetworkContext(context), config, raftSettings, giftCardSecret));
+        process.start(context -> startNode(context, process, config, raftSettings, giftCardSecret));
         return process;
     }
 
     private static Node startNode(
             NodeContext context,
-            NodeContext networkContext,
+            NodeProcess process,
             NodeConfig config,
             RaftSettings raftSettings,
             byte[] giftCardSecret) {
@@ -84,7 +83,8 @@ public final class NodeMain {
             case HUB ->
                 HubNode.start(
                         context,
-                        networkContext,
+                        process.createNetworkContext(context),
+                        process.createArchiveContext(context),
                         replicaFactory,
                         new HubSettings(
                                 settings.initialStoreCount(),

@@ -1,6 +1,7 @@
 package com.valmere.escrow.cluster.node;
 
 import com.valmere.escrow.cluster.config.NodeConfig;
+import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -41,6 +42,9 @@ final class NodeProcess implements AutoCloseable {
     /** Carries the peer connections. At a store it is {@link #loop}, because a commit there cannot afford two hand-offs. */
     private final NettyEventLoop networkLoop;
 
+    /** Runs a hub's archive. At a store it is {@link #loop}. */
+    private final NettyEventLoop archiveLoop;
+
     private final DataDirectoryLock lock;
     private final CredentialsFile credentials;
     private final PrometheusMetrics metrics = new PrometheusMetrics();
@@ -56,7 +60,10 @@ final class NodeProcess implements AutoCloseable {
         credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
         lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
         loop = new NettyEventLoop(isStore ? STORE_BACKGROUND_THREAD_COUNT : HUB_BACKGROUND_THREAD_COUNT, haltHandler);
-        networkLoop = isStore ? loop : NettyEventLoop.createNetworkLoop(haltHandler);
+        networkLoop = isStore ? loop : NettyEventLoop.createSecondaryLoop("node-network", 1, haltHandler);
+        archiveLoop = isStore
+                ? loop
+                : NettyEventLoop.createSecondaryLoop("node-archive", HUB_BACKGROUND_THREAD_COUNT, haltHandler);
         network = new PeerNetwork(config.id(), networkLoop, config.peers(), credentials::getAuthenticator, metrics);
         httpServer = new HttpServer(
                 loop, router, isStore ? HttpLimits.STORE : HttpLimits.HUB, credentials::getAuthenticator, metrics);
@@ -86,12 +93,20 @@ final class NodeProcess implements AutoCloseable {
 
     /** Returns {@code context} for the parts of a node that run beside its peer connections. */
     NodeContext createNetworkContext(NodeContext context) {
+        return copyContext(context, networkLoop, network);
+    }
+
+    NodeContext createArchiveContext(NodeContext context) {
+        return copyContext(context, archiveLoop, new NetworkBridge(network, networkLoop, archiveLoop));
+    }
+
+    private NodeContext copyContext(NodeContext context, NettyEventLoop newLoop, Network newNetwork) {
         return new NodeContext(
                 context.id(),
                 context.shardCount(),
                 context.timeouts(),
-                networkLoop,
-                network,
+                newLoop,
+                newNetwork,
                 context.disk(),
                 context.random(),
                 metrics);
@@ -122,6 +137,7 @@ final class NodeProcess implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        archiveLoop.close();
         networkLoop.close();
         lock.close();
     }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive;
 
-import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
 import com.valmere.escrow.hub.archive.audit.AuditSession;
 import com.valmere.escrow.hub.archive.audit.AuditWorker;
@@ -20,7 +19,6 @@ import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
 import com.valmere.escrow.hub.archive.transfer.Scrubber;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
 import com.valmere.escrow.hub.feed.FeedEndpoint;
-import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.runtime.Channel;
@@ -36,9 +34,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One hub node's part of the archive: the history of the stores whose home shard is the node's, and the history API
- * for all stores. Confined to the event loop.
+ * for all stores. Confined to the archive's event loop.
  */
-public final class ArchiveService {
+final class ArchiveService {
     private final ArchiveStorage storage;
     private final HistoryClient client;
     private final HistoryReader reader;
@@ -51,10 +49,10 @@ public final class ArchiveService {
     private final DiscrepancyEndpoint discrepancyEndpoint;
     private final RecoveryService recovery;
 
-    private ArchiveService(NodeContext context, LedgerClient ledger, Ledger ownReplica) throws IOException {
+    private ArchiveService(NodeContext context, LedgerBridge ledger) throws IOException {
         storage = new ArchiveStorage(context);
         SourceDirectory sources = new SourceDirectory();
-        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ownReplica::acceptsHistory);
+        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger);
         new Scrubber(context, storage, sources, replicator.getDownloader()).start();
 
         Rpc<HistoryRequest, HistoryResponse> rpc =
@@ -64,8 +62,7 @@ public final class ArchiveService {
         reader = new HistoryReader(context, ledger, storage, sources, client, skus);
         feedReader = new FeedReader(context.loop(), storage, skus);
         feedEndpoint = new FeedEndpoint(context, ledger, client);
-        auditWorker = new AuditWorker(
-                new AuditSession.Resources(context, ledger, ownReplica::captureLedger, storage, client));
+        auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, client, skus);
         recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
@@ -78,20 +75,16 @@ public final class ArchiveService {
         rpc.serve(this::handleRequest);
     }
 
-    /**
-     * Recovers the archive from the node's disk before it returns.
-     *
-     * @param ownReplica this node's replica of its ledger shard
-     */
-    public static ArchiveService start(NodeContext context, LedgerClient ledger, Ledger ownReplica) {
+    /** Recovers the archive from the node's disk before it returns. */
+    static ArchiveService start(NodeContext context, LedgerBridge ledger) {
         try {
-            return new ArchiveService(context, ledger, ownReplica);
+            return new ArchiveService(context, ledger);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }
     }
 
-    public void registerRoutes(Routes routes) {
+    void registerRoutes(Routes routes) {
         new HistoryEndpoints(client).registerRoutes(routes);
         recovery.registerRoutes(routes);
         feedEndpoint.registerRoutes(routes);
@@ -99,8 +92,7 @@ public final class ArchiveService {
         discrepancyEndpoint.registerRoutes(routes);
     }
 
-    /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
-    public CompletableFuture<Int2LongMap> getArchivedPositions() {
+    CompletableFuture<Int2LongMap> getArchivedPositions() {
         return client.getArchivedPositions();
     }
 

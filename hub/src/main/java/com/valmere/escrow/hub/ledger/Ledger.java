@@ -21,6 +21,7 @@ import com.valmere.escrow.replication.StateMachine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -144,9 +145,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         return session == null ? null : session.toView();
     }
 
-    /** Returns whether the archive may take history from a node of {@code store} whose log ends at {@code position}. */
-    public boolean acceptsHistory(int store, long position) {
-        return shard.rebuilds.acceptsHistory(store, position);
+    /** Returns, by store, the lowest generation of history that the archive may take from its nodes. Omits 0. */
+    public Map<Integer, Long> getMinHistoryGenerations() {
+        return shard.rebuilds.getMinHistoryGenerations();
     }
 
     public int[] getStores() {

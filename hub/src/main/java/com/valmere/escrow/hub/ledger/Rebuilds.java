@@ -12,6 +12,8 @@ import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -161,11 +163,15 @@ final class Rebuilds {
     }
 
     /** History of an ended generation would never be merged, and during a salvage a hub is the only writer. */
-    boolean acceptsHistory(int store, long position) {
-        Session session = sessions.find(store);
-        return session == null
-                || (!isSalvaging(session)
-                        && Generations.getGeneration(position) >= Generations.getGeneration(session.getCursor()));
+    Map<Integer, Long> getMinHistoryGenerations() {
+        Map<Integer, Long> generationByStore = new HashMap<>();
+        for (Session session : sessions.getAll()) {
+            long generation = isSalvaging(session) ? Long.MAX_VALUE : Generations.getGeneration(session.getCursor());
+            if (generation > 0) {
+                generationByStore.put(session.getStore(), generation);
+            }
+        }
+        return generationByStore;
     }
 
     private boolean isSalvaging(Session session) {

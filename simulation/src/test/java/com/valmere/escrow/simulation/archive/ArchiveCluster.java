@@ -3,7 +3,7 @@ package com.valmere.escrow.simulation.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.ArchiveService;
+import com.valmere.escrow.hub.archive.Archive;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.records.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -40,7 +40,7 @@ final class ArchiveCluster implements LedgerClient {
     int gatewayHub = 1;
 
     private final List<FakeEventLog> logs = new ArrayList<>();
-    private final Map<NodeId, ArchiveService> archives = new HashMap<>();
+    private final Map<NodeId, Archive> archives = new HashMap<>();
 
     ArchiveCluster(long seed, int storeCount) {
         simulator = new Simulator(seed, SHARD_COUNT);
@@ -68,8 +68,12 @@ final class ArchiveCluster implements LedgerClient {
 
     void startArchive(NodeId node) {
         SimulatedHost host = simulator.getHost(node);
-        ArchiveService archive = ArchiveService.start(
-                host.start(), this, new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {})));
+        NodeContext context = host.start();
+        Archive archive = new Archive(
+                context,
+                context.loop(),
+                this,
+                new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {})));
         archive.registerRoutes(host.getRoutes());
         archives.put(node, archive);
     }
@@ -89,7 +93,7 @@ final class ArchiveCluster implements LedgerClient {
     }
 
     long getArchivedPosition(int hub, int store) {
-        ArchiveService archive = archives.get(getArchiveHost(hub, store).getId());
+        Archive archive = archives.get(getArchiveHost(hub, store).getId());
         return simulator.await(archive.getArchivedPositions()).get(store);
     }
 

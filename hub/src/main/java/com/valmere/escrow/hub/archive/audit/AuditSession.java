@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's steps of one audit, which {@code AuditRequest} describes. Confined to the event loop. */
@@ -38,11 +37,11 @@ public final class AuditSession {
     private static final int MAX_CATCH_UP_POLL_COUNT = 100;
     private static final AuditResponse DONE = AuditResponse.getDefaultInstance();
 
-    /** The parts of the node that a session uses. {@code ledgerCapture} freezes the node's own replica. */
+    /** The parts of the node that a session uses.  */
     public record Resources(
             NodeContext context,
             LedgerClient ledger,
-            Supplier<LedgerView> ledgerCapture,
+            LedgerCapture ledgerCapture,
             ArchiveStorage storage,
             HistoryClient client) {}
 
@@ -99,7 +98,7 @@ public final class AuditSession {
     void close() {
         Futures.awaitAll(steps.values().stream()).whenComplete((_, _) -> {
             if (view != null) {
-                view.close();
+                resources.ledgerCapture().closeView(view);
             }
         });
     }
@@ -115,7 +114,14 @@ public final class AuditSession {
     }
 
     private CompletableFuture<AuditResponse> captureLedgerAt(long ledgerIndex, int remainingPollCount) {
-        LedgerView captured = resources.ledgerCapture().get();
+        return resources
+                .ledgerCapture()
+                .captureView()
+                .thenCompose(captured -> acceptCapture(captured, ledgerIndex, remainingPollCount));
+    }
+
+    private CompletableFuture<AuditResponse> acceptCapture(
+            LedgerView captured, long ledgerIndex, int remainingPollCount) {
         if (captured.getLedgerIndex() >= ledgerIndex) {
             view = captured;
             return CompletableFuture.completedFuture(AuditResponse.newBuilder()
@@ -124,7 +130,7 @@ public final class AuditSession {
                     .setCheckpointPositions(captured.getCheckpoint().getPositions())
                     .build());
         }
-        captured.close();
+        resources.ledgerCapture().closeView(captured);
         if (remainingPollCount == 0) {
             throw new UnavailableException("its ledger replica is still catching up");
         }

@@ -39,6 +39,9 @@ public final class Scrubber {
     private final Queue<Integer> unverifiedStores = new ArrayDeque<>();
     private final SequencedSet<Extent> corruptedFiles = new LinkedHashSet<>();
 
+    /** For the gauge, which another event loop reads. */
+    private volatile int corruptedFileCount;
+
     public Scrubber(NodeContext context, ArchiveStorage storage, SourceDirectory sources, Downloader downloader) {
         this.context = context;
         this.loop = context.loop();
@@ -52,7 +55,9 @@ public final class Scrubber {
     public void start() {
         context.metrics()
                 .registerGauge(
-                        "escrow_archive_corrupted_files", "History files that await a repair.", corruptedFiles::size);
+                        "escrow_archive_corrupted_files",
+                        "History files that await a repair.",
+                        () -> corruptedFileCount);
         storage.setCorruptionListener(this::addCorruptedFile);
         startPass();
     }
@@ -83,6 +88,7 @@ public final class Scrubber {
 
     private void addCorruptedFile(Extent file) {
         if (corruptedFiles.add(file)) {
+            corruptedFileCount = corruptedFiles.size();
             LOGGER.warn("Repairing the corrupted archive file {}", file);
             if (corruptedFiles.size() == 1) {
                 repairFirstFile();
@@ -103,6 +109,7 @@ public final class Scrubber {
                     }
                     repairedFiles.accept(1);
                     corruptedFiles.remove(file);
+                    corruptedFileCount = corruptedFiles.size();
                     if (!corruptedFiles.isEmpty()) {
                         repairFirstFile();
                     }
