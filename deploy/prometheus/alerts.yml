@@ -165,6 +165,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A store is near its memory limit at shard {{ $labels.group }}.'
+      - alert: EscrowShardMemoryLimitNear
+        expr: escrow_hub_shard_memory_ratio > 0.6 and on (instance) escrow_raft_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The stores together are near the memory limit of shard {{ $labels.group }}.'
       - alert: EscrowExternalActionsNeedOperator
         expr: >-
           escrow_hub_in_doubt_external_actions + escrow_hub_failed_external_actions > 0

@@ -2116,6 +2116,11 @@ components:
         reclaim_policy: {enum: [full, none, forecast]}
         store_memory_limit_bytes:
           {type: integer, minimum: 1048576, description: The most memory that one store can make one shard use.}
+        shard_memory_limit_bytes:
+          type: integer
+          format: int64
+          minimum: 1048576
+          description: The most memory that all stores together can make one shard use.
         found_limit:
           type: integer
           format: int64

@@ -24,7 +24,7 @@ import java.util.function.ToLongFunction;
 /** The settings and the counters of the whole ledger. */
 final class ChainEndpoints {
     private static final String POLICY_PREFIX = "RECLAIM_POLICY_";
-    private static final long MIN_STORE_MEMORY_LIMIT_BYTES = 1 << 20;
+    private static final long MIN_MEMORY_LIMIT_BYTES = 1 << 20;
 
     private record Counter(String name, ToLongFunction<LedgerSummary> value) {}
 
@@ -46,7 +46,7 @@ final class ChainEndpoints {
     record Settings(
             long roamingAllowanceCap,
             String reclaimPolicy,
-            long storeMemoryLimitBytes,
+            long storeMemoryLimitBytes, long shardMemoryLimitBytes,
             long foundLimit,
             boolean isUniform) {}
 
@@ -78,7 +78,7 @@ final class ChainEndpoints {
                     new Settings(
                             settings.getRoamingAllowanceCap(),
                             policy,
-                            settings.getStoreMemoryLimitBytes(),
+                            settings.getStoreMemoryLimitBytes(),settings.getShardMemoryLimitBytes(),
                             settings.getFoundLimit(),
                             variants.size() == 1));
         });
@@ -93,9 +93,8 @@ final class ChainEndpoints {
                 .allowField(
                         Field.STORE_MEMORY_LIMIT_BYTES,
                         json -> settings.setStoreMemoryLimitBytes(
-                                json.readInteger(MIN_STORE_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY)))
-                .allowField(
-                        Field.RECLAIM_POLICY,
+                                json.readInteger(MIN_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY)))
+                .allowField(Field.SHARD_MEMORY_LIMIT_BYTES, json -> settings.setShardMemoryLimitBytes(json.readInteger(MIN_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY))).allowField(Field.RECLAIM_POLICY,
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
                                 ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
                 .allowField(Field.FOUND_LIMIT, json -> settings.setFoundLimit(json.readInteger(0, Limits.MAX_QUANTITY)))

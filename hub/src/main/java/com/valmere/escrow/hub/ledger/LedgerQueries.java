@@ -329,7 +329,7 @@ final class LedgerQueries {
                 .setBorrowCount(shard.workCounts.borrowCount)
                 .setGrantCount(shard.workCounts.grantCount)
                 .setRecallCount(shard.workCounts.recallCount)
-                .setStateSizeBytes(table.getSizeBytes())
+                .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes()).setStateSizeBytes(table.getSizeBytes())
                 .build();
     }
 }

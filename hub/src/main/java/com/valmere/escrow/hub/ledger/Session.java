@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import java.util.function.LongConsumer;
 
 import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -26,10 +27,10 @@ import java.util.List;
  */
 final class Session implements Holder {
     private final int store;
-    private final DirectiveQueue directives;
+    private final DirectiveQueue directives;private final LongConsumer sizeListener;
     private final BitSet sharedItems = new BitSet();
     private final BitSet recountItems = new BitSet();
-    private final StagedFragments fragments = new StagedFragments();
+    private final StagedFragments fragments = new StagedFragments(this::addRetainedSize);
     private final List<Report> stagedReports = new ArrayList<>();
 
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
@@ -48,10 +49,11 @@ final class Session implements Holder {
     private boolean hasMissedDirective;
     private int openClaimCount;
     private int accountSliceCount;
-    private long chargedSizeBytes;
+    private long chargedSizeBytes;private long retainedSizeBytes;
     private long reservedSizeBytes;
 
-    Session(int store, DirectiveQueue directives) {
+    /** @param sizeListener gets each change of {@link #getRetainedSizeBytes} */
+Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {this.sizeListener = sizeListener;
         this.store = store;
         this.directives = directives;
     }
@@ -239,8 +241,14 @@ final class Session implements Holder {
     }
 
     void chargeMemory(long sizeBytes) {
-        chargedSizeBytes += sizeBytes;
-    }
+        chargedSizeBytes += sizeBytes;addRetainedSize(sizeBytes); }
+
+/** Returns what counts against the limit of {@link ShardQuota}. */
+long getRetainedSizeBytes() { return retainedSizeBytes; }
+
+private void addRetainedSize(long sizeBytes) { retainedSizeBytes += sizeBytes; sizeListener.accept(sizeBytes); }
+
+List<Report> getStagedReports() { return stagedReports; }
 
     /** Charges memory until the staged reports are taken. */
     void reserveMemory(long sizeBytes) {
@@ -284,14 +292,14 @@ final class Session implements Holder {
             cursorFingerprint = report.getEndFingerprint();
             cursorTimeMs = report.getEndTimeMs();
         }
-        stagedReports.add(report);
+        stagedReports.add(report);addRetainedSize(ShardQuota.getStagedSizeBytes(List.of(report)));
     }
 
     /** Moves the merged position to the cursor, and returns the reports in between, which the caller merges. */
     List<Report> takeStagedReports() {
         mergedPosition = getCursor();
         List<Report> reports = List.copyOf(stagedReports);
-        stagedReports.clear();
+        addRetainedSize(-ShardQuota.getStagedSizeBytes(stagedReports));stagedReports.clear();
         reservedSizeBytes = 0;
         return reports;
     }
@@ -362,7 +370,7 @@ final class Session implements Holder {
         firstStaleFoundLimit = image.getFirstStaleFoundLimit();
         recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
         fragments.setReports(image.getStagedFragmentsList());
-        stagedReports.addAll(image.getStagedReportsList());
+        stagedReports.addAll(image.getStagedReportsList());addRetainedSize(chargedSizeBytes + ShardQuota.getStagedSizeBytes(stagedReports));
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
     }
 }

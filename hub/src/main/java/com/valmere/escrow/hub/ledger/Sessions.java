@@ -17,7 +17,7 @@ final class Sessions {
     private final LedgerClock clock;
     private final List<Session> sessions = new ArrayList<>();
     private @Nullable Session[] sessionByStore = new Session[0];
-    private int openStoreCount;
+    private int openStoreCount;private long retainedSizeBytes;
     private boolean mustKeepDirectiveOrder;
 
     /** Stores whose session the current command changed. */
@@ -37,7 +37,7 @@ final class Sessions {
 
     Session add(int store) {
         Session session =
-                new Session(store, new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)));
+                new Session(store, new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)), sizeBytes -> retainedSizeBytes += sizeBytes);
         if (store >= sessionByStore.length) {
             sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
         }
@@ -61,7 +61,9 @@ final class Sessions {
         return session;
     }
 
-    List<Session> getAll() {
+    long getRetainedSizeBytes() { return retainedSizeBytes; }
+
+List<Session> getAll() {
         return sessions;
     }
 

@@ -74,7 +74,7 @@ final class Shard {
         itemCommands = new ItemCommands(
                 table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, settings, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
-        reportMerger = new ReportMerger(
+        StoreQuotas storeQuotas = new StoreQuotas(table, settings);reportMerger = new ReportMerger(
                 table,
                 sessions,
                 sessionCommands,
@@ -85,7 +85,7 @@ final class Shard {
                 settlement,
                 watchedKeys,
                 records,
-                new StoreQuotas(table, settings),
+                storeQuotas, new ShardQuota(sessions, settings, storeQuotas),
                 clock,
                 workCounts);
         blockedSales = new BlockedSales(sessions, catalog, records);

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import java.util.function.LongConsumer;
 
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.wire.Fragment;
@@ -8,7 +9,9 @@ import java.util.List;
 
 /** The fragments of one store's backlog that wait for the last one. They move no cursor, and any other report replaces them. */
 final class StagedFragments {
-    private final List<Report> reports = new ArrayList<>();
+    private final List<Report> reports = new ArrayList<>();private final LongConsumer sizeListener;
+
+StagedFragments(LongConsumer sizeListener) { this.sizeListener = sizeListener; }
 
     /** Returns the default instance if no fragment waits. */
     Fragment getLastFragment() {
@@ -35,7 +38,7 @@ final class StagedFragments {
     }
 
     void setReports(List<Report> fragments) {
-        reports.clear();
+        sizeListener.accept(ShardQuota.getStagedSizeBytes(fragments) - ShardQuota.getStagedSizeBytes(reports));reports.clear();
         reports.addAll(fragments);
     }
 }

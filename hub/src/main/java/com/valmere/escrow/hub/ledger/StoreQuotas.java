@@ -60,13 +60,13 @@ record StoreQuotas(EscrowTable table, Settings settings) {
                         + settings.getStoreMemoryLimitBytes();
     }
 
-    private long countUnknownKeys(Report report) {
+    long countUnknownKeys(Report report) {
         long[] count = {0};
         KeySumsReader.forEach(report.getSums(), sum -> count[0] += table.find(sum.key) == null ? 1 : 0);
         return count[0];
     }
 
-    private static long getSizeBytes(SupplierCharge charge) {
+    static long getSizeBytes(SupplierCharge charge) {
         return MESSAGE_SIZE_BYTES + 2L * charge.getSerializedSize();
     }
 }
