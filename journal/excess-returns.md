@@ -63,4 +63,4 @@ sale's block. The event loop gained because the comparison moved to the backgrou
 ## Left
 
 By arithmetic, not measured: the search for an old sale reads the header of every later block of its store, 87 a day at
-peak, and the scan after a restart grows with the archive. Both were so before.
+peak. That was so before. The scan after a restart was [removed later](archive-restart.md).

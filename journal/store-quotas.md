@@ -14,4 +14,15 @@ faulty store could exhaust the heap of all three replicas, again at every restar
 Counting a report's unknown keys would double the lookups of a merge. Below a quarter of the limit every key is assumed to be
 unknown instead, so an ordinary report costs a few multiplications. A report that adds nothing is always accepted.
 
-The limit is for each store, so many faulty stores together can still exceed a heap.
+## The shard as a whole
+
+1,800 limits of 256 MiB bound no heap, so the shard has a limit too. These options were also judged by argument.
+
+| Option | Verdict |
+|---|---|
+| Add up the stores' estimates | They count every staged key as unknown, at 128 bytes for its 6, so an ordinary storm would be refused. |
+| Refuse by the JVM's free heap | Replicas would decide differently. |
+| One threshold for all stores | Sixteen faulty stores would cut off every store that signs up a member. |
+| **A running total of real sizes, whose last quarter only small stores may use** | Chosen. Unknown keys are checked at the merge, and looked up only near the limit. A merge that frees as much as it adds is always accepted. |
+
+Unacknowledged directives still count only against their store's limit.
