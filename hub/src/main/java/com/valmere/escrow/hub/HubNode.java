@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub;
+import java.util.concurrent.Executor;
 
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.api.QueryParameters;
@@ -65,7 +66,8 @@ public final class HubNode implements Node {
                 new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
-        this.archive = new Archive(archiveContext, context.loop(), router, ledger);
+        Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
+this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);

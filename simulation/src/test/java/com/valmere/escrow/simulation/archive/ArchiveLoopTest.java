@@ -20,7 +20,7 @@ class ArchiveLoopTest {
             SimulatedHost host = cluster.getArchiveHost(hub, 1);
             host.crash();
             Ledger ledger = new Ledger(1, ArchiveCluster.SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {}));
-            new Archive(host.start(), stoppedLoop, cluster, ledger).registerRoutes(host.getRoutes());
+            new Archive(host.start(), Runnable::run, stoppedLoop, cluster, ledger).registerRoutes(host.getRoutes());
         }
         stoppedHost.crash();
 
