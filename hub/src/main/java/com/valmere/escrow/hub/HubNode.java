@@ -1,5 +1,4 @@
 package com.valmere.escrow.hub;
-import java.util.concurrent.Executor;
 
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.api.QueryParameters;
@@ -27,6 +26,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One hub process: a replica of one ledger shard, and the services around it. Confined to its event loop. */
@@ -67,7 +67,7 @@ public final class HubNode implements Node {
         this.router = new LedgerRouter(context, leaders, server);
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
-this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
+        this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);

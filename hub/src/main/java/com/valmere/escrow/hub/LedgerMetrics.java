@@ -44,7 +44,12 @@ final class LedgerMetrics {
                                 .max()
                                 .orElse(0)
                         / getSummary().getSettings().getStoreMemoryLimitBytes());
-        metrics.registerGauge("escrow_hub_shard_memory_ratio", "The share of shard_memory_limit_bytes that all stores use.", () -> (double) getSummary().getRetainedSizeBytes() / getSummary().getSettings().getShardMemoryLimitBytes());registerSummaryGauge("items", "Items in the shard.", LedgerSummary::getItemCount);
+        metrics.registerGauge(
+                "escrow_hub_shard_memory_ratio",
+                "The share of shard_memory_limit_bytes that all stores use.",
+                () -> (double) getSummary().getRetainedSizeBytes()
+                        / getSummary().getSettings().getShardMemoryLimitBytes());
+        registerSummaryGauge("items", "Items in the shard.", LedgerSummary::getItemCount);
         registerSummaryGauge("accounts", "Accounts in the shard.", LedgerSummary::getAccountCount);
         registerSummaryGauge("compensations", "Compensations ever recorded.", LedgerSummary::getCompensationCount);
         registerSummaryGauge(

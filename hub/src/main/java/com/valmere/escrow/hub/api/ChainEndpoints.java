@@ -46,7 +46,8 @@ final class ChainEndpoints {
     record Settings(
             long roamingAllowanceCap,
             String reclaimPolicy,
-            long storeMemoryLimitBytes, long shardMemoryLimitBytes,
+            long storeMemoryLimitBytes,
+            long shardMemoryLimitBytes,
             long foundLimit,
             boolean isUniform) {}
 
@@ -78,7 +79,8 @@ final class ChainEndpoints {
                     new Settings(
                             settings.getRoamingAllowanceCap(),
                             policy,
-                            settings.getStoreMemoryLimitBytes(),settings.getShardMemoryLimitBytes(),
+                            settings.getStoreMemoryLimitBytes(),
+                            settings.getShardMemoryLimitBytes(),
                             settings.getFoundLimit(),
                             variants.size() == 1));
         });
@@ -94,7 +96,12 @@ final class ChainEndpoints {
                         Field.STORE_MEMORY_LIMIT_BYTES,
                         json -> settings.setStoreMemoryLimitBytes(
                                 json.readInteger(MIN_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY)))
-                .allowField(Field.SHARD_MEMORY_LIMIT_BYTES, json -> settings.setShardMemoryLimitBytes(json.readInteger(MIN_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY))).allowField(Field.RECLAIM_POLICY,
+                .allowField(
+                        Field.SHARD_MEMORY_LIMIT_BYTES,
+                        json -> settings.setShardMemoryLimitBytes(
+                                json.readInteger(MIN_MEMORY_LIMIT_BYTES, Limits.MAX_QUANTITY)))
+                .allowField(
+                        Field.RECLAIM_POLICY,
                         json -> settings.setReclaimPolicy(ApiValues.parseEnum(
                                 ReclaimPolicy.class, POLICY_PREFIX, json.readChoice("full", "none", "forecast"))))
                 .allowField(Field.FOUND_LIMIT, json -> settings.setFoundLimit(json.readInteger(0, Limits.MAX_QUANTITY)))

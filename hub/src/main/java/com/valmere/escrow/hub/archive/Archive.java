@@ -24,14 +24,15 @@ public final class Archive {
      * Recovers the archive from the node's disk before it returns.
      *
      * @param context has the archive's loop
- * @param executor runs a task on that loop's thread, while this constructor blocks
+     * @param executor runs a task on that loop's thread, while this constructor blocks
      * @param ownReplica this node's replica of its ledger shard
      */
-    public Archive(NodeContext context, Executor executor, EventLoop ledgerLoop, LedgerClient ledger, Ledger ownReplica) {
+    public Archive(
+            NodeContext context, Executor executor, EventLoop ledgerLoop, LedgerClient ledger, Ledger ownReplica) {
         this.ledgerLoop = ledgerLoop;
         this.archiveLoop = context.loop();
         LedgerBridge bridge = new LedgerBridge(ledgerLoop, archiveLoop, ledger, ownReplica);
-        
+
         try {
             this.service = CompletableFuture.supplyAsync(() -> ArchiveService.start(context, bridge), executor)
                     .join();

@@ -329,7 +329,8 @@ final class LedgerQueries {
                 .setBorrowCount(shard.workCounts.borrowCount)
                 .setGrantCount(shard.workCounts.grantCount)
                 .setRecallCount(shard.workCounts.recallCount)
-                .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes()).setStateSizeBytes(table.getSizeBytes())
+                .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes())
+                .setStateSizeBytes(table.getSizeBytes())
                 .build();
     }
 }

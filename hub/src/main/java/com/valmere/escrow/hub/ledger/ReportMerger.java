@@ -34,7 +34,8 @@ record ReportMerger(
         Settlement settlement,
         WatchedKeys watchedKeys,
         Records records,
-        StoreQuotas quotas, ShardQuota shardQuota,
+        StoreQuotas quotas,
+        ShardQuota shardQuota,
         LedgerClock clock,
         WorkCounts workCounts) {
 
@@ -62,7 +63,10 @@ record ReportMerger(
         List<Report> reports = new ArrayList<>(session.getFragments().listPredecessors(report));
         reports.add(report);
         long growthBytes = quotas.estimateGrowthBytes(reports, session);
-        String excess = quotas.findExcess(session, growthBytes);if (excess.isEmpty()) { excess = shardQuota.findExcess(session, report); }
+        String excess = quotas.findExcess(session, growthBytes);
+        if (excess.isEmpty()) {
+            excess = shardQuota.findExcess(session, report);
+        }
         if (!excess.isEmpty()) {
             if (session.isLive()) {
                 sessionCommands.expireSession(session);

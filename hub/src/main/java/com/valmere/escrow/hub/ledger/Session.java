@@ -1,5 +1,4 @@
 package com.valmere.escrow.hub.ledger;
-import java.util.function.LongConsumer;
 
 import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -13,6 +12,7 @@ import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The shard's record of one store. Its legal transitions are:
@@ -27,7 +27,8 @@ import java.util.List;
  */
 final class Session implements Holder {
     private final int store;
-    private final DirectiveQueue directives;private final LongConsumer sizeListener;
+    private final DirectiveQueue directives;
+    private final LongConsumer sizeListener;
     private final BitSet sharedItems = new BitSet();
     private final BitSet recountItems = new BitSet();
     private final StagedFragments fragments = new StagedFragments(this::addRetainedSize);
@@ -49,11 +50,13 @@ final class Session implements Holder {
     private boolean hasMissedDirective;
     private int openClaimCount;
     private int accountSliceCount;
-    private long chargedSizeBytes;private long retainedSizeBytes;
+    private long chargedSizeBytes;
+    private long retainedSizeBytes;
     private long reservedSizeBytes;
 
     /** @param sizeListener gets each change of {@link #getRetainedSizeBytes} */
-Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {this.sizeListener = sizeListener;
+    Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
         this.store = store;
         this.directives = directives;
     }
@@ -241,14 +244,23 @@ Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {this.s
     }
 
     void chargeMemory(long sizeBytes) {
-        chargedSizeBytes += sizeBytes;addRetainedSize(sizeBytes); }
+        chargedSizeBytes += sizeBytes;
+        addRetainedSize(sizeBytes);
+    }
 
-/** Returns what counts against the limit of {@link ShardQuota}. */
-long getRetainedSizeBytes() { return retainedSizeBytes; }
+    /** Returns what counts against the limit of {@link ShardQuota}. */
+    long getRetainedSizeBytes() {
+        return retainedSizeBytes;
+    }
 
-private void addRetainedSize(long sizeBytes) { retainedSizeBytes += sizeBytes; sizeListener.accept(sizeBytes); }
+    private void addRetainedSize(long sizeBytes) {
+        retainedSizeBytes += sizeBytes;
+        sizeListener.accept(sizeBytes);
+    }
 
-List<Report> getStagedReports() { return stagedReports; }
+    List<Report> getStagedReports() {
+        return stagedReports;
+    }
 
     /** Charges memory until the staged reports are taken. */
     void reserveMemory(long sizeBytes) {
@@ -292,14 +304,16 @@ List<Report> getStagedReports() { return stagedReports; }
             cursorFingerprint = report.getEndFingerprint();
             cursorTimeMs = report.getEndTimeMs();
         }
-        stagedReports.add(report);addRetainedSize(ShardQuota.getStagedSizeBytes(List.of(report)));
+        stagedReports.add(report);
+        addRetainedSize(ShardQuota.getStagedSizeBytes(List.of(report)));
     }
 
     /** Moves the merged position to the cursor, and returns the reports in between, which the caller merges. */
     List<Report> takeStagedReports() {
         mergedPosition = getCursor();
         List<Report> reports = List.copyOf(stagedReports);
-        addRetainedSize(-ShardQuota.getStagedSizeBytes(stagedReports));stagedReports.clear();
+        addRetainedSize(-ShardQuota.getStagedSizeBytes(stagedReports));
+        stagedReports.clear();
         reservedSizeBytes = 0;
         return reports;
     }
@@ -370,7 +384,8 @@ List<Report> getStagedReports() { return stagedReports; }
         firstStaleFoundLimit = image.getFirstStaleFoundLimit();
         recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
         fragments.setReports(image.getStagedFragmentsList());
-        stagedReports.addAll(image.getStagedReportsList());addRetainedSize(chargedSizeBytes + ShardQuota.getStagedSizeBytes(stagedReports));
+        stagedReports.addAll(image.getStagedReportsList());
+        addRetainedSize(chargedSizeBytes + ShardQuota.getStagedSizeBytes(stagedReports));
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
     }
 }

@@ -17,7 +17,8 @@ final class Sessions {
     private final LedgerClock clock;
     private final List<Session> sessions = new ArrayList<>();
     private @Nullable Session[] sessionByStore = new Session[0];
-    private int openStoreCount;private long retainedSizeBytes;
+    private int openStoreCount;
+    private long retainedSizeBytes;
     private boolean mustKeepDirectiveOrder;
 
     /** Stores whose session the current command changed. */
@@ -36,8 +37,10 @@ final class Sessions {
     }
 
     Session add(int store) {
-        Session session =
-                new Session(store, new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)), sizeBytes -> retainedSizeBytes += sizeBytes);
+        Session session = new Session(
+                store,
+                new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)),
+                sizeBytes -> retainedSizeBytes += sizeBytes);
         if (store >= sessionByStore.length) {
             sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
         }
@@ -61,9 +64,11 @@ final class Sessions {
         return session;
     }
 
-    long getRetainedSizeBytes() { return retainedSizeBytes; }
+    long getRetainedSizeBytes() {
+        return retainedSizeBytes;
+    }
 
-List<Session> getAll() {
+    List<Session> getAll() {
         return sessions;
     }
 

@@ -9,19 +9,22 @@ import com.valmere.escrow.protocol.FormatVersion;
 final class Settings {
     private static final long DEFAULT_FOUND_LIMIT = 12;
     private static final long DEFAULT_ROAMING_ALLOWANCE_CAP = 500;
-    private static final long DEFAULT_STORE_MEMORY_LIMIT_BYTES = 256 << 20;private static final long DEFAULT_SHARD_MEMORY_LIMIT_BYTES = 4L << 30;
+    private static final long DEFAULT_STORE_MEMORY_LIMIT_BYTES = 256 << 20;
+    private static final long DEFAULT_SHARD_MEMORY_LIMIT_BYTES = 4L << 30;
 
     private LedgerSettings values = LedgerSettings.newBuilder()
             .setRoamingAllowanceCap(DEFAULT_ROAMING_ALLOWANCE_CAP)
             .setStoreMemoryLimitBytes(DEFAULT_STORE_MEMORY_LIMIT_BYTES)
-            .setShardMemoryLimitBytes(DEFAULT_SHARD_MEMORY_LIMIT_BYTES).setSendsCompensationNotices(false)
+            .setShardMemoryLimitBytes(DEFAULT_SHARD_MEMORY_LIMIT_BYTES)
+            .setSendsCompensationNotices(false)
             .setFoundLimit(DEFAULT_FOUND_LIMIT)
             .setReclaimPolicy(ReclaimPolicy.RECLAIM_POLICY_FULL)
             .build();
     private long allowanceCapToken;
     private long reclaimPolicyToken;
     private long storeMemoryLimitToken;
-    private long shardMemoryLimitToken;private long foundLimitToken;
+    private long shardMemoryLimitToken;
+    private long foundLimitToken;
     private int formatVersion = FormatVersion.NONE;
     private boolean wasVersion1;
 
@@ -63,7 +66,11 @@ final class Settings {
             updated.setStoreMemoryLimitBytes(changes.getStoreMemoryLimitBytes());
             storeMemoryLimitToken = fencingToken;
         }
-        if (changes.hasShardMemoryLimitBytes() && fencingToken >= shardMemoryLimitToken && !isVersion1()) { updated.setShardMemoryLimitBytes(changes.getShardMemoryLimitBytes()); shardMemoryLimitToken = fencingToken; } if (changes.hasFoundLimit() && fencingToken >= foundLimitToken && !isVersion1()) {
+        if (changes.hasShardMemoryLimitBytes() && fencingToken >= shardMemoryLimitToken && !isVersion1()) {
+            updated.setShardMemoryLimitBytes(changes.getShardMemoryLimitBytes());
+            shardMemoryLimitToken = fencingToken;
+        }
+        if (changes.hasFoundLimit() && fencingToken >= foundLimitToken && !isVersion1()) {
             updated.setFoundLimit(changes.getFoundLimit());
             foundLimitToken = fencingToken;
         }
@@ -76,7 +83,8 @@ final class Settings {
     void saveTo(LedgerImage.Builder image) {
         image.setSettings(values)
                 .setFormatVersion(formatVersion)
-                .setFoundLimitToken(foundLimitToken).setShardMemoryLimitToken(shardMemoryLimitToken)
+                .setFoundLimitToken(foundLimitToken)
+                .setShardMemoryLimitToken(shardMemoryLimitToken)
                 .setAllowanceCapToken(allowanceCapToken)
                 .setReclaimPolicyToken(reclaimPolicyToken)
                 .setStoreMemoryLimitToken(storeMemoryLimitToken);
@@ -87,7 +95,8 @@ final class Settings {
         storeMemoryLimitToken = image.getStoreMemoryLimitToken();
         allowanceCapToken = image.getAllowanceCapToken();
         reclaimPolicyToken = image.getReclaimPolicyToken();
-        shardMemoryLimitToken = image.getShardMemoryLimitToken();foundLimitToken = image.getFoundLimitToken();
+        shardMemoryLimitToken = image.getShardMemoryLimitToken();
+        foundLimitToken = image.getFoundLimitToken();
         formatVersion = image.hasFormatVersion() ? image.getFormatVersion() : FormatVersion.V1;
     }
 

@@ -74,7 +74,8 @@ final class Shard {
         itemCommands = new ItemCommands(
                 table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, settings, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
-        StoreQuotas storeQuotas = new StoreQuotas(table, settings);reportMerger = new ReportMerger(
+        StoreQuotas storeQuotas = new StoreQuotas(table, settings);
+        reportMerger = new ReportMerger(
                 table,
                 sessions,
                 sessionCommands,
@@ -85,7 +86,8 @@ final class Shard {
                 settlement,
                 watchedKeys,
                 records,
-                storeQuotas, new ShardQuota(sessions, settings, storeQuotas),
+                storeQuotas,
+                new ShardQuota(sessions, settings, storeQuotas),
                 clock,
                 workCounts);
         blockedSales = new BlockedSales(sessions, catalog, records);

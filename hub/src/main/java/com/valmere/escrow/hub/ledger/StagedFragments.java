@@ -1,17 +1,20 @@
 package com.valmere.escrow.hub.ledger;
-import java.util.function.LongConsumer;
 
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.wire.Fragment;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The fragments of one store's backlog that wait for the last one. They move no cursor, and any other report replaces them. */
 final class StagedFragments {
-    private final List<Report> reports = new ArrayList<>();private final LongConsumer sizeListener;
+    private final List<Report> reports = new ArrayList<>();
+    private final LongConsumer sizeListener;
 
-StagedFragments(LongConsumer sizeListener) { this.sizeListener = sizeListener; }
+    StagedFragments(LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
+    }
 
     /** Returns the default instance if no fragment waits. */
     Fragment getLastFragment() {
@@ -38,7 +41,8 @@ StagedFragments(LongConsumer sizeListener) { this.sizeListener = sizeListener; }
     }
 
     void setReports(List<Report> fragments) {
-        sizeListener.accept(ShardQuota.getStagedSizeBytes(fragments) - ShardQuota.getStagedSizeBytes(reports));reports.clear();
+        sizeListener.accept(ShardQuota.getStagedSizeBytes(fragments) - ShardQuota.getStagedSizeBytes(reports));
+        reports.clear();
         reports.addAll(fragments);
     }
 }

@@ -252,6 +252,7 @@ class HubApiTest {
 
         assertThat(settings.body())
                 .hasToString("{\"roaming_allowance_cap\":20,\"reclaim_policy\":\"none\","
-                        + "\"store_memory_limit_bytes\":268435456,\"shard_memory_limit_bytes\":4294967296," + "\"found_limit\":12,\"is_uniform\":true}");
+                        + "\"store_memory_limit_bytes\":268435456,\"shard_memory_limit_bytes\":4294967296,"
+                        + "\"found_limit\":12,\"is_uniform\":true}");
     }
 }

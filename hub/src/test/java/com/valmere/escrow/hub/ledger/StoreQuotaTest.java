@@ -61,31 +61,44 @@ class StoreQuotaTest {
     }
 
     @Test
-void storesTogetherAreBoundedAndALargeOneLeavesCapacityForTheOthers() throws IOException {
-setShardLimit(SMALL_LIMIT_BYTES);
-Report refused = sendUntilRefused(index -> addPoints(createReport(1), index * 100L, 100));
-int acceptedCount = 0;
-while (acceptedCount < MAX_REPORT_COUNT && mergeReport(addPoints(createReport(2), -100L * (acceptedCount + 1), 100)) == Status.STATUS_OK) { acceptedCount++; }
+    void storesTogetherAreBoundedAndALargeOneLeavesCapacityForTheOthers() throws IOException {
+        setShardLimit(SMALL_LIMIT_BYTES);
+        Report refused = sendUntilRefused(index -> addPoints(createReport(1), index * 100L, 100));
+        int acceptedCount = 0;
+        while (acceptedCount < MAX_REPORT_COUNT
+                && mergeReport(addPoints(createReport(2), -100L * (acceptedCount + 1), 100)) == Status.STATUS_OK) {
+            acceptedCount++;
+        }
 
-assertThat(acceptedCount).isPositive();
-assertThat(chain.ledger.getSession(1).getMemoryUsageBytes() + chain.ledger.getSession(2).getMemoryUsageBytes()).isBetween(SMALL_LIMIT_BYTES * 9 / 10, SMALL_LIMIT_BYTES);
-Report.Builder retry = refused.toBuilder().setEpoch(refused.getEpoch() + 1);
-assertThat(chain.restoreCopy().apply(Long.MAX_VALUE, LedgerCommand.newBuilder().setMergeReport(retry).build()).getStatus()).isEqualTo(Status.STATUS_CONFLICT);
-assertThat(mergeReport(addPoints(createReport(2), -100, 100))).as("known accounts").isEqualTo(Status.STATUS_OK);
-setShardLimit(2 * SMALL_LIMIT_BYTES);
-assertThat(mergeReport(retry)).isEqualTo(Status.STATUS_OK);
-}
+        assertThat(acceptedCount).isPositive();
+        assertThat(chain.ledger.getSession(1).getMemoryUsageBytes()
+                        + chain.ledger.getSession(2).getMemoryUsageBytes())
+                .isBetween(SMALL_LIMIT_BYTES * 9 / 10, SMALL_LIMIT_BYTES);
+        Report.Builder retry = refused.toBuilder().setEpoch(refused.getEpoch() + 1);
+        assertThat(chain.restoreCopy()
+                        .apply(
+                                Long.MAX_VALUE,
+                                LedgerCommand.newBuilder().setMergeReport(retry).build())
+                        .getStatus())
+                .isEqualTo(Status.STATUS_CONFLICT);
+        assertThat(mergeReport(addPoints(createReport(2), -100, 100)))
+                .as("known accounts")
+                .isEqualTo(Status.STATUS_OK);
+        setShardLimit(2 * SMALL_LIMIT_BYTES);
+        assertThat(mergeReport(retry)).isEqualTo(Status.STATUS_OK);
+    }
 
-@Test
-void stagedReportsCountAgainstTheShardUntilTheyAreMerged() {
-setShardLimit(SMALL_LIMIT_BYTES);
-sendUntilRefused(_ -> createReport(1).setIsPartial(true));
+    @Test
+    void stagedReportsCountAgainstTheShardUntilTheyAreMerged() {
+        setShardLimit(SMALL_LIMIT_BYTES);
+        sendUntilRefused(_ -> createReport(1).setIsPartial(true));
 
-assertThat(mergeReport(createReport(1))).isEqualTo(Status.STATUS_OK);
-assertThat(mergeReport(createReport(1).setIsPartial(true))).isEqualTo(Status.STATUS_OK);
-}
+        assertThat(mergeReport(createReport(1))).isEqualTo(Status.STATUS_OK);
+        assertThat(mergeReport(createReport(1).setIsPartial(true))).isEqualTo(Status.STATUS_OK);
+    }
 
-@Test void signupsAreBounded() {
+    @Test
+    void signupsAreBounded() {
         setLimit(SMALL_LIMIT_BYTES);
         sendUntilRefused(index ->
                 createReport(1).addIntents(Intent.newBuilder().setEpoch(1).setKey(FIRST_ACCOUNT + index)));
@@ -154,10 +167,11 @@ assertThat(mergeReport(createReport(1).setIsPartial(true))).isEqualTo(Status.STA
     }
 
     private void setShardLimit(long limitBytes) {
-chain.apply(LedgerCommand.newBuilder().setUpdateSettings(LedgerSettings.newBuilder().setShardMemoryLimitBytes(limitBytes)));
-}
+        chain.apply(LedgerCommand.newBuilder()
+                .setUpdateSettings(LedgerSettings.newBuilder().setShardMemoryLimitBytes(limitBytes)));
+    }
 
-private void setLimit(long limitBytes) {
+    private void setLimit(long limitBytes) {
         chain.apply(LedgerCommand.newBuilder()
                 .setUpdateSettings(LedgerSettings.newBuilder().setStoreMemoryLimitBytes(limitBytes)));
     }

@@ -71,6 +71,7 @@ final class ArchiveCluster implements LedgerClient {
         NodeContext context = host.start();
         Archive archive = new Archive(
                 context,
+                Runnable::run,
                 context.loop(),
                 this,
                 new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {})));
