@@ -22,7 +22,7 @@ runs the production `Salvage` class, whose only access to the world is `NodeAcce
 
 ## What it found
 
-About 5,800 seeds ran, on successive commits. Nearly every bug needed two disasters, or a till's retry on another branch.
+About 6,300 seeds ran, on successive commits. Nearly every bug needed two disasters, or a till's retry on another branch.
 
 | Bug | Seeds | Fix |
 |---|---|---|
@@ -34,6 +34,7 @@ About 5,800 seeds ran, on successive commits. Nearly every bug needed two disast
 | The audit failed for ever: a shard and the archive had different branches, both logs were lost, and that was no gap. | 1 | It is a gap. |
 | A charge on a disk that was found after the resync was paid again. | 1 | A salvaged charge from before a restore counts as possibly sent. |
 | With a ledger newer than the archive, the salvage skipped 254 operations as settled. | 1 | It skips only to an operation that the archive has. |
+| In the same state, sales that an earlier rebuild had merged from the archive counted twice. | 1 | The correction covers them too. |
 
 ## Wrong guesses
 
@@ -48,5 +49,7 @@ About 5,800 seeds ran, on successive commits. Nearly every bug needed two disast
 
 | Defect | Seeds |
 |---|---|
-| Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
+| Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. The audit fails, and a test covers the manual repair. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
 | A fork overwrites a sale that was acknowledged less than 200 ms before the intact peer crashed, if it is its branch's first commit, and the audit passes. A follower that never learned of the commit cannot tell it from an abandoned entry. Recording a range's first commit at once would narrow the window, for one fsync on the loop a range; not tried. | 3 of 2,300 |
+| A void overtakes its sale, the store is rebuilt and forgets the void, and then accepts the sale. The seed would have to carry unmatched voids. | 1 |
+| By reading: if the archive is older than the ledger, operations that an earlier *salvage* appended count twice when they are salvaged again. | 0 |

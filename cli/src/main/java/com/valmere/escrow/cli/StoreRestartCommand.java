@@ -75,7 +75,8 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 StoreRebuildCommand.bookGaps(client, getOutput());
-                getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
+                salvage.requireVerifiedLogs();
+getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
             }
         }
     }

@@ -16,7 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The rebuild of a lost store, and the restore of the hubs from a backup. */
-class RebuildTest extends ChainFixture {
+class RebuildTest extends SalvageFixture {
     @Test
     void rebuildMergesArchivedOperationsAndRunsTheirQueuedChargeOnce() throws IOException {
         postOperation(1, "/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 10));
@@ -180,13 +180,13 @@ class RebuildTest extends ChainFixture {
         assertThat(sendSaleOnce().status()).isEqualTo(503);
         assertThat(getSold()).isEqualTo(1);
         assertThat(listUnmergedQuantities()).containsExactly("10", "100");
-        rebuildStores(List.of(1), () -> {});
+        rebuildStore(copyLogs());
         sellItems(1, 1);
         simulator.runFor(3_000);
-        assertThat(getSold()).isEqualTo(2);
+        assertThat(getSold()).isEqualTo(112);
         assertThat(listDiscrepancies())
                 .map(entry -> entry.get("kind").asString())
-                .containsExactly("unmerged_operations", "history_gap");
+                .containsOnly("history_gap");
         assertCleanAudit();
     }
 

@@ -14,15 +14,17 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
  * Brings every operation on a store's surviving logs into the history and the ledger, once, and starts the store's next
- * generation. It keeps no state, so it can be interrupted and repeated at any point. No sale can be lost: a store takes a
+ * generation. It persists no state, so it can be interrupted and repeated at any point. No sale can be lost: a store takes a
  * seed, and a node deletes a preserved log, only if that seed names the log as salvaged.
  */
 public final class Salvage {
@@ -33,11 +35,13 @@ public final class Salvage {
 
     private record SalvagedStore(int store, List<String> logIds) {}
 
+    private static final String CURRENT_LOG_NAME = "its log";
     private static final String MERGE_QUERY = "?resync=merge";
 
     private final NodeAccess access;
     private final SalvageClient client;
     private final Consumer<String> progressListener;
+    private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
 
     /** @param timeout how long one store may take for one step */
     public Salvage(NodeAccess access, Duration timeout, Consumer<String> progressListener) {
@@ -94,6 +98,15 @@ public final class Salvage {
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
     }
 
+    /** Throws {@link CommandException} if a stopped or preserved log had operations that pruned history may or may not have held. */
+    public void requireVerifiedLogs() {
+        if (!unverifiedLogs.isEmpty()) {
+            throw new CommandException(
+                    "the history is pruned past operations of " + String.join(", ", unverifiedLogs)
+                            + ", so they were left out, although the hubs may never have had them. Those logs are kept. All other operations are merged.");
+        }
+    }
+
     /** Also opens the store at restored shards that lack it. */
     private void requireOpen(int store) {
         SalvageStatus status = client.findStatus(store).orElse(null);
@@ -142,7 +155,7 @@ public final class Salvage {
     private List<String> salvageRunningStore(int store, List<StoppedLog> stoppedLogs) {
         Map<String, PageReader> readerByName = new LinkedHashMap<>();
         readerByName.put(
-                "its log",
+                CURRENT_LOG_NAME,
                 (after, status) -> client.readPage(
                         SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG, after, status));
         client.probeNodes(store)
@@ -170,7 +183,7 @@ public final class Salvage {
         List<String> logIds = new ArrayList<>();
         readerByName.forEach((name, reader) -> {
             try {
-                logIds.add(salvageLog(store, name, reader, status));
+                salvageLog(store, name, reader, status).ifPresent(logIds::add);
             } catch (IOException e) {
                 throw new CommandException("cannot read " + name + ": " + e.getMessage(), e);
             }
@@ -179,7 +192,9 @@ public final class Salvage {
         return logIds;
     }
 
-    private String salvageLog(int store, String name, PageReader reader, SalvageStatus status) throws IOException {
+    /** Returns the id of the log, unless it must be kept. */
+    private Optional<String> salvageLog(int store, String name, PageReader reader, SalvageStatus status)
+            throws IOException {
         SalvagedPage total = SalvagedPage.NONE;
         SurvivingLog.Page page = reader.readPage(0, status);
         while (page.page() != null) {
@@ -195,7 +210,12 @@ public final class Salvage {
                 store,
                 total.prunedCount(),
                 "operations of " + name + " left out, because the history is pruned past them");
-        return page.logId();
+        // A store's own log regularly overlaps pruned history, because both are retained for seven days.
+        if (total.prunedCount() > 0 && !name.equals(CURRENT_LOG_NAME)) {
+            unverifiedLogs.add(name);
+            return Optional.empty();
+        }
+        return Optional.of(page.logId());
     }
 
     private void reportCount(int store, long count, String subject) {

@@ -44,7 +44,10 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
         long after = LongStream.of(
                         getKnownAfterPosition(), rebuild.getCorrectedPosition(), comparison.getPrunedPosition())
                 .reduce(page.header().getAfterPosition(), Math::max);
-        long last = Math.min(page.header().getLastPosition(), rebuild.getReportedPosition());
+        // The rebuild merged the history beyond the last report, and a restored archive may have lost that part too.
+        long last = Math.min(
+                page.header().getLastPosition(),
+                Math.max(rebuild.getReportedPosition(), hasReportedEvent() ? getSettledPosition() : 0));
         Predicate<RecordedOperation> isInRange = recorded -> recorded.position() > after && recorded.position() <= last;
         List<RecordedOperation> merged = page.operations().stream()
                 .filter(isInRange)
