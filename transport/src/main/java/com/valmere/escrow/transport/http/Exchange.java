@@ -29,6 +29,12 @@ final class Exchange {
     @Nullable
     HttpResponse response;
 
+    /** Whether the body counts against its size class in the {@link BodyBudget}. */
+    boolean isHandlerReserved;
+
+    /** The Content-Length of a valid head, or 0. */
+    long declaredSizeBytes;
+
     /** Whether the connection closes after this response. */
     boolean isLast;
 
@@ -46,6 +52,11 @@ final class Exchange {
 
     int getBodySizeBytes() {
         return bodySizeBytes;
+    }
+
+    /** Returns a lower bound of the whole body's size. */
+    long getExpectedSizeBytes() {
+        return Math.max(declaredSizeBytes, bodySizeBytes);
     }
 
     /** The buffer grows with the bytes that arrive, not with the length that the client declared. */

@@ -137,9 +137,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             rejectAndClose(
                     exchange,
                     RequestDecoder.describeFailure(head.decoderResult().cause()));
-        } else if (isOverConnectionLimit) {
+            return;
+        }
+        exchange.declaredSizeBytes = HttpUtil.getContentLength(head, 0L);
+        if (isOverConnectionLimit) {
             rejectAndClose(exchange, HttpServer.createOverloadProblem(limits.maxConnectionCount() + " connections"));
-        } else if (HttpUtil.getContentLength(head, 0L) > limits.maxBodySizeBytes()) {
+        } else if (exchange.declaredSizeBytes > limits.maxBodySizeBytes()) {
             rejectAndClose(exchange, createBodySizeProblem());
         } else {
             admitRequest(exchange);
@@ -149,7 +152,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void admitRequest(Exchange exchange) {
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(exchange.head);
         try {
-            exchange.match = server.admitRequest(exchange.head);
+            exchange.match = server.admitRequest(exchange.head, exchange.declaredSizeBytes);
         } catch (Problem problem) {
             // A client that waits for 100 Continue may or may not send its body after a refusal.
             exchange.isLast |= isContinueExpected;
@@ -172,7 +175,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             // The rest of a rejected request, or a body that could take the buffer space from clients with a token.
         } else if (sizeBytes > limits.maxBodySizeBytes() - exchange.getBodySizeBytes()) {
             rejectAndClose(exchange, createBodySizeProblem());
-        } else if (!server.reserveBodyBytes(sizeBytes)) {
+        } else if (!server.getBodyBudget()
+                .reserveBuffer(sizeBytes, Math.max(exchange.getExpectedSizeBytes(), sizeBytes))) {
             respond(
                     exchange,
                     HttpServer.createOverloadProblem(limits.maxPendingBodyBytes() + " bytes of request bodies")
@@ -191,6 +195,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void invokeHandler(Exchange exchange, Router.Match match) {
+        exchange.isHandlerReserved = server.getBodyBudget().reserveHandler(exchange.getBodySizeBytes());
+        if (!exchange.isHandlerReserved) {
+            respond(exchange, server.createSizeClassProblem().toResponse());
+            return;
+        }
         var call = match.prepareCall(exchange.head.headers()::get, exchange.takeBody(), channel::isActive);
         Runnable invocation =
                 () -> call.get().thenAccept(response -> runOnOwnThread(() -> respond(exchange, response)));

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -37,7 +36,7 @@ public final class HttpServer {
     private final Map<Integer, LongConsumer> responseCounters = new ConcurrentHashMap<>();
     private final Map<String, DoubleConsumer> durationHistograms = new ConcurrentHashMap<>();
     private final AtomicInteger pendingRequestCount = new AtomicInteger();
-    private final AtomicLong pendingBodyBytes = new AtomicLong();
+    private final BodyBudget bodyBudget;
 
     public HttpServer(
             NettyEventLoop loop,
@@ -59,6 +58,7 @@ public final class HttpServer {
         this.loop = loop;
         this.router = router;
         this.limits = limits;
+        this.bodyBudget = new BodyBudget(limits);
         this.authenticator = authenticator;
         this.metrics = metrics;
         metrics.registerGauge("escrow_http_connections", "Open HTTP connections.", connections::size);
@@ -91,10 +91,13 @@ public final class HttpServer {
     }
 
     /** Routes and authorizes a request, and counts it as pending. Throws a {@link Problem} to reject it. */
-    Router.Match admitRequest(HttpRequest head) {
+    Router.Match admitRequest(HttpRequest head, long declaredSizeBytes) {
         Router.Match match = router.findRoute(head.method().name(), head.uri());
         if (match.getAccess() != Access.PUBLIC) {
             authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), match.getAccess());
+        }
+        if (bodyBudget.isClassFull(declaredSizeBytes)) {
+            throw createSizeClassProblem();
         }
         if (pendingRequestCount.incrementAndGet() > limits.maxPendingRequestCount()) {
             pendingRequestCount.decrementAndGet();
@@ -104,21 +107,20 @@ public final class HttpServer {
         return match;
     }
 
-    boolean reserveBodyBytes(int sizeBytes) {
-        if (pendingBodyBytes.addAndGet(sizeBytes) > limits.maxPendingBodyBytes()) {
-            pendingBodyBytes.addAndGet(-sizeBytes);
-            return false;
-        }
-        return true;
+    BodyBudget getBodyBudget() {
+        return bodyBudget;
     }
 
     void finishRequest(Exchange exchange, int status) {
         responseCounters.computeIfAbsent(status, this::createResponseCounter).accept(1);
+        long nowNs = System.nanoTime();
+        threadSelector.countRequest(nowNs, Math.min(exchange.getExpectedSizeBytes(), limits.maxBodySizeBytes()));
+        if (exchange.isHandlerReserved) {
+            bodyBudget.releaseHandler(exchange.getBodySizeBytes());
+        }
         if (exchange.match != null) {
-            long nowNs = System.nanoTime();
-            threadSelector.countRequest(nowNs);
             pendingRequestCount.decrementAndGet();
-            pendingBodyBytes.addAndGet(-exchange.getBodySizeBytes());
+            bodyBudget.releaseBuffer(exchange.getBodySizeBytes());
             durationHistograms
                     .computeIfAbsent(exchange.match.getPathTemplate(), this::createDurationHistogram)
                     .accept((nowNs - exchange.startTimeNs) / 1e9);
@@ -127,6 +129,10 @@ public final class HttpServer {
 
     void removeConnection(HttpConnection connection) {
         connections.remove(connection);
+    }
+
+    Problem createSizeClassProblem() {
+        return createOverloadProblem(limits.maxSizeClassBytes() + " bytes in requests of about this size");
     }
 
     static Problem createOverloadProblem(String limit) {

@@ -15,6 +15,9 @@ class ThreadSelector {
     /** The node's event loop is about a third busy at this rate. See journal/sale-path.md. */
     private static final int BUSY_REQUESTS_PER_SECOND = 4_000;
 
+    /** Each part of a body of this size counts as one more request. */
+    private static final int BODY_BYTES_PER_REQUEST = 2 << 10;
+
     private static final long COOLDOWN_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final NettyEventLoop loop;
@@ -27,8 +30,10 @@ class ThreadSelector {
         this.loop = loop;
     }
 
-    void countRequest(long nowNs) {
-        if (requestCount.incrementAndGet() % BUSY_REQUESTS_PER_SECOND == 0) {
+    /** Counts an answered request. A rejected one counts too, because its body is read all the same. */
+    void countRequest(long nowNs, long bodySizeBytes) {
+        long weight = 1 + bodySizeBytes / BODY_BYTES_PER_REQUEST;
+        if (requestCount.addAndGet(weight) % BUSY_REQUESTS_PER_SECOND < weight) {
             if (nowNs - sampleStartNs < TimeUnit.SECONDS.toNanos(1)) {
                 busyUntilNs = nowNs + COOLDOWN_NS;
             }

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HttpServerTest {
     private static final TestCredentials CREDENTIALS = new TestCredentials();
     private static final Authenticator AUTHENTICATOR = CREDENTIALS.createAuthenticator(NodeId.ofStore(1, 1));
-    private static final HttpLimits LIMITS = new HttpLimits(100, 100, 1_000, 100_000, 600_000, 600_000);
+    private static final HttpLimits LIMITS = new HttpLimits(100, 100, 1_000, 100_000, 100_000, 600_000, 600_000);
     private static final String POST_HEAD = "POST /TILL HTTP/1.1\nHost: node\nAuthorization: Bearer TILL\n";
     private static final String DEFERRED_REQUEST =
             "POST /deferred HTTP/1.1\nAuthorization: Bearer TILL\nContent-Length: 4\n\nbody";
@@ -186,7 +186,7 @@ class HttpServerTest {
 
     @Test
     void buffersNoBodyWithoutAToken() throws Exception {
-        startServer(new HttpLimits(100, 100, 100, 100, 600_000, 600_000), false);
+        startServer(new HttpLimits(100, 100, 100, 100, 100_000, 600_000, 600_000), false);
         RawHttpClient anonymous = connect().send("POST /PUBLIC HTTP/1.1\nContent-Length: 100\n\n" + "x".repeat(99));
         waitUntil(() -> testLoop.getMetric("escrow_http_pending_requests") == 1);
 
@@ -197,7 +197,7 @@ class HttpServerTest {
     @ParameterizedTest
     @CsvSource({"1, 100, 100", "100, 1, 100", "100, 100, 5"})
     void answers429AtEachLimitAndRecovers(int connectionCount, int requestCount, int bodyBytes) throws Exception {
-        startServer(new HttpLimits(100, connectionCount, requestCount, bodyBytes, 600_000, 600_000), false);
+        startServer(new HttpLimits(100, connectionCount, requestCount, bodyBytes, 100_000, 600_000, 600_000), false);
         RawHttpClient firstClient = connect().send(DEFERRED_REQUEST);
         waitUntil(() -> !deferredResponses.isEmpty());
 
@@ -212,8 +212,48 @@ class HttpServerTest {
     }
 
     @Test
+    void aFullSizeClassRejectsFromTheHeadAndAdmitsOtherSizes() throws Exception {
+        startServer(HttpLimits.STORE, false);
+        String largeBody = "x".repeat(64 << 10);
+        long admittedCount = HttpLimits.STORE.maxSizeClassBytes() / largeBody.length();
+        RawHttpClient flooder = connect();
+        for (long i = 0; i < admittedCount; i++) {
+            flooder.send(formatPost(largeBody).replace("/TILL", "/deferred"));
+        }
+        waitUntil(() -> deferredResponses.size() == admittedCount);
+
+        RawHttpClient client = connect().send(formatPost(largeBody).replace(largeBody, ""));
+        assertProblem(client.readResponse(), 429, "overloaded");
+        client.send(largeBody).send(POST_HEAD + "Transfer-Encoding: chunked\n\n10000\n" + largeBody + "\n0\n\n");
+        assertProblem(client.readResponse(), 429, "overloaded");
+        for (int sizeBytes : new int[] {600, 5_000, 20_000}) {
+            assertThat(client.send(formatPost("x".repeat(sizeBytes)))
+                            .readResponse()
+                            .status())
+                    .isEqualTo(200);
+        }
+
+        completeDeferredResponse();
+        assertThat(flooder.readResponse().status()).isEqualTo(201);
+        assertThat(client.send(formatPost(largeBody)).readResponse().status()).isEqualTo(200);
+    }
+
+    @Test
+    void largeBodiesLeaveBufferSpaceForSmallOnes() {
+        BodyBudget budget = new BodyBudget(HttpLimits.STORE);
+        int largeSizeBytes = 64 << 10;
+        for (long i = 0; i < HttpLimits.STORE.maxPendingBodyBytes() / largeSizeBytes; i++) {
+            budget.reserveBuffer(largeSizeBytes, largeSizeBytes);
+        }
+
+        assertThat(budget.reserveBuffer(1, largeSizeBytes)).isFalse();
+        assertThat(budget.reserveBuffer(BodyBudget.MAX_SMALL_SIZE_BYTES, BodyBudget.MAX_SMALL_SIZE_BYTES))
+                .isTrue();
+    }
+
+    @Test
     void timesOutABodyAHandlerAndAnIdleConnection() throws Exception {
-        startServer(new HttpLimits(100, 100, 100, 1_000, 2_000, 200), false);
+        startServer(new HttpLimits(100, 100, 100, 1_000, 100_000, 2_000, 200), false);
         RawHttpClient slowHead = sendBeforeAccept("POST /TILL HT");
         RawHttpClient slowBody = sendBeforeAccept(POST_HEAD + "Content-Length: 2\n\na");
         RawHttpClient slowHandler = sendBeforeAccept(DEFERRED_REQUEST);
