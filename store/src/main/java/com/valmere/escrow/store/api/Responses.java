@@ -62,7 +62,8 @@ record Responses(int store, Catalog catalog) {
                 new Problem(
                                 413,
                                 "too_many_tills",
-                                "till is new, and the store has its limit of " + EventLog.MAX_TILL_COUNT + " tills")
+                                "till is new, and the store has its limit of " + EventLog.MAX_TILL_COUNT
+                                        + " new tills in one retention period")
                         .addMember("field", "till")
                         .toResponse();
             case SUPERSEDED ->

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * recreates the rest. A failed read or write throws {@link UncheckedIOException}, which halts the node.
  */
 public final class EventLog {
-    /** Tills are never forgotten, because an expired identity must never be applied again. */
+    /**
+     * The limit of new tills in one retention period; in format version 1, in the store's life. Tills are never
+     * forgotten, because an expired identity must never be applied again.
+     */
     public static final int MAX_TILL_COUNT = 200_000;
 
     private final LogFiles files;
@@ -114,8 +117,9 @@ public final class EventLog {
         tills.addSequence(identity.till(), StreamKind.OUTCOMES, identity.sequence());
     }
 
-    public boolean canAddTill(String till) {
-        return tills.getTillCount() < MAX_TILL_COUNT || tills.findStream(till, StreamKind.OUTCOMES) != Tills.NO_STREAM;
+    public boolean canAddTill(String till, boolean countsOnlyRecentTills) {
+        int tillCount = countsOnlyRecentTills ? tills.getRecentTillCount() : tills.getTillCount();
+        return tillCount < MAX_TILL_COUNT || tills.findStream(till, StreamKind.OUTCOMES) != Tills.NO_STREAM;
     }
 
     /** Drops the segments that are older than the retention period and end at or before {@code deletablePosition}. */

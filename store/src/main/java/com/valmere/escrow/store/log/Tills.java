@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Every till that the store has seen. A till has two index streams, both keyed by its sequences: its own outcomes, and
@@ -33,16 +34,25 @@ final class Tills {
     private final Object2IntOpenHashMap<String> firstStreamByName = new Object2IntOpenHashMap<>();
     private final LongArrayList highestSequences = new LongArrayList();
     private final LongArrayList expiredSequences = new LongArrayList();
+    private int expiredTillCount;
 
     Tills(LogSnapshot snapshot) {
         firstStreamByName.defaultReturnValue(NO_STREAM);
         snapshot.getTillsList().forEach(this::addName);
         highestSequences.addAll(snapshot.getHighestSequencesList());
         expiredSequences.addAll(snapshot.getExpiredSequencesList());
+        expiredTillCount = (int) IntStream.range(0, names.size())
+                .filter(this::hasExpiredSequence)
+                .count();
     }
 
     int getTillCount() {
         return names.size();
+    }
+
+    /** Returns the number of tills of which nothing has expired: those first seen within the retention period. */
+    int getRecentTillCount() {
+        return names.size() - expiredTillCount;
     }
 
     int findStream(String till, StreamKind kind) {
@@ -65,6 +75,9 @@ final class Tills {
     }
 
     void expireSequence(int stream, long sequence) {
+        if (!hasExpiredSequence(stream / STREAMS_PER_TILL)) {
+            expiredTillCount++;
+        }
         expiredSequences.set(stream, Math.max(expiredSequences.getLong(stream), sequence));
     }
 
@@ -84,6 +97,12 @@ final class Tills {
                 .addAllTills(namesCopy)
                 .addAllHighestSequences(highestCopy)
                 .addAllExpiredSequences(expiredCopy);
+    }
+
+    private boolean hasExpiredSequence(int tillIndex) {
+        int firstStream = tillIndex * STREAMS_PER_TILL;
+        return getExpiredSequence(firstStream + StreamKind.OUTCOMES.offset) != NO_SEQUENCE
+                || getExpiredSequence(firstStream + StreamKind.REVERSALS.offset) != NO_SEQUENCE;
     }
 
     private int addName(String till) {

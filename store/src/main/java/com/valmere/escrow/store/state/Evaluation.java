@@ -8,7 +8,6 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.store.log.Effects;
-import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -47,10 +46,9 @@ final class Evaluation {
         if (earlierResult != null) {
             return earlierResult;
         }
-        EventLog log = state.getLog();
         boolean isVoid = request.getType() == EncodedRequest.Type.TYPE_VOID;
-        if (!log.canAddTill(identity.till())
-                || (isVoid && !log.canAddTill(request.getOriginal().getTill()))) {
+        if (!canAddTill(identity.till())
+                || (isVoid && !canAddTill(request.getOriginal().getTill()))) {
             return Result.Rejected.TOO_MANY_TILLS;
         }
         Operation operation = RequestCodec.decodeOperation(request);
@@ -74,7 +72,7 @@ final class Evaluation {
         Long2LongMap debits = coverage.getBorrowableDebits();
         boolean needsBorrow = !debits.isEmpty()
                 && findEarlierResult() == null
-                && state.getLog().canAddTill(identity.till())
+                && canAddTill(identity.till())
                 && checkPreconditions(RequestCodec.decodeOperation(request)) == null;
         return needsBorrow ? new Result.NeedsBorrow(debits) : null;
     }
@@ -95,6 +93,10 @@ final class Evaluation {
                     : Result.Rejected.IDEMPOTENCY_CONFLICT;
         }
         return state.getLog().isExpired(identity) ? Result.Rejected.IDENTITY_EXPIRED : null;
+    }
+
+    private boolean canAddTill(String till) {
+        return state.getLog().canAddTill(till, state.isUpgraded());
     }
 
     private boolean isSameRequest(Outcome earlier) {
