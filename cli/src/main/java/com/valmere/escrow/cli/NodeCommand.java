@@ -33,7 +33,7 @@ final class NodeCommand extends BaseCommand {
                     + " does not exist. Check the id, or copy the output of 'escrow host export' there.");
         }
         // The node needs the JVM options of its role, and must keep the pid that its supervisor signals.
-        ProcessImage.replaceWith(NodeCommandLine.buildCommand(
-                node.role(), new DeploymentDirectory(directory.path.toRealPath()).getConfigFile(node)));
+        ProcessImage.replaceWith(
+                NodeCommandLine.buildCommand(new DeploymentDirectory(directory.path.toRealPath()), node));
     }
 }

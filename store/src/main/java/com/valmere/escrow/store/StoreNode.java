@@ -14,10 +14,9 @@ import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
-import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.store.api.AttemptParser;
-import com.valmere.escrow.store.api.CatalogEndpoint;
+import com.valmere.escrow.store.api.AuditEndpoints;
 import com.valmere.escrow.store.api.Leader;
 import com.valmere.escrow.store.api.StoreApi;
 import com.valmere.escrow.store.api.StoreMetrics;
@@ -33,13 +32,11 @@ import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.state.Result;
-import com.valmere.escrow.store.state.SliceDigests;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.statistics.StatisticsPublisher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -129,35 +126,11 @@ public final class StoreNode implements Node {
         return stateMachine.getState();
     }
 
-    /** Returns the position of this replica's last event, or 0 while it has no state. Confined to the event loop. */
-    public long getPosition() {
-        return stateMachine.hasState() ? getState().getLog().getPosition() : 0;
-    }
-
-    /** Thread-safe. */
-    public boolean isLeader() {
-        return replica.isLeader();
-    }
-
-    /** Returns the number of events that are not known to be archived. Confined to the event loop. */
-    public long getBacklogEventCount() {
-        return stateMachine.hasState() ? getPosition() - getBacklogStartPosition() : 0;
-    }
-
     @Override
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);
-        new CatalogEndpoint(stateMachine).registerRoutes(routes);
+        new AuditEndpoints(context, stateMachine).registerRoutes(routes);
         new SalvageEndpoints(context, replica, stateMachine, preservedLogs).registerRoutes(routes);
-        routes.add(
-                "GET",
-                "/v1/slice-digests",
-                Routes.Access.TILL,
-                _ -> CompletableFuture.completedFuture(HttpResponse.ofJson(
-                        200,
-                        Map.of(
-                                "slice_digests",
-                                SliceDigests.computeDigests(context.id().group(), getState())))));
     }
 
     @Override

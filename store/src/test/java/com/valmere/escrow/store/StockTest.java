@@ -3,11 +3,13 @@ package com.valmere.escrow.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.RecordCorrections;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import com.valmere.escrow.store.state.SliceDigests;
 import java.util.List;
@@ -124,6 +126,26 @@ class StockTest {
                         SliceDigest.hashSlice(milk, 25)
                                 + SliceDigest.hashStandby(milk, 24)
                                 + SliceDigest.hashStock(milk, 23));
+    }
+
+    @Test
+    void aDigestInTheBackgroundDescribesTheStateAtItsStart() {
+        postMilk("deliveries", 24);
+        SimulatedHost leader = store.getHost(store.getLeader());
+        Answer expected = store.await(leader.sendGet("/v1/slice-digests"));
+        leader.setMaxBackgroundDelayMs(20_000);
+        CompletableFuture<HttpResponse> digests = leader.sendGet("/v1/slice-digests");
+        CompletableFuture<HttpResponse> catalog = leader.sendGet("/v1/catalog?shard=" + Skus.getShard("milk", 2));
+        store.simulator.runFor(2);
+        leader.setMaxBackgroundDelayMs(1);
+
+        assertThat(store.sellItem("milk", 1).status()).isEqualTo(201);
+        assertThat(postMilk("deliveries", 1).status()).isEqualTo(201);
+
+        assertThat(List.of(digests, catalog)).noneMatch(CompletableFuture::isDone);
+        assertThat(store.await(digests).body()).isEqualTo(expected.body());
+        assertThat(store.await(catalog).body().required("checksum").asInt())
+                .isEqualTo(List.of("milk").hashCode());
     }
 
     private Answer postMilk(String collection, long quantity) {

@@ -45,7 +45,7 @@ class NodeLaunchTest {
     @Test
     void aNodeWhoseRuntimeLacksAModuleFailsAtItsStart(TestChain chain) {
         assertThat(runFailingNode(chain, "-XX:AOTMode=off --limit-modules java.se"))
-                .contains("cannot start", "lacks the module jdk.management");
+                .contains("cannot start", "lacks the module jdk.unsupported");
     }
 
     private static String runFailingNode(TestChain chain, String javaOptions) {

@@ -1,13 +1,14 @@
 package com.valmere.escrow.cluster.node;
 
+import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.runtime.NodeId;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md and
- * journal/real-rate-latency.md have what each option gains.
+ * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md,
+ * journal/store-pauses.md and journal/real-rate-latency.md have what each option gains.
  */
 public final class NodeCommandLine {
     private static final List<String> JAVA_COMMAND = List.of(
@@ -28,22 +29,24 @@ public final class NodeCommandLine {
             "-XX:ArchiveRelocationMode=0");
 
     static final List<String> STORE_OPTIONS = List.of(
-            "-XX:+UseSerialGC",
-            "-Xms16m",
-            // YoungGenerationSizer moves between this size and a fifth of the heap's limit.
-            "-XX:NewSize=4m",
-            "-XX:NewRatio=4",
+            // G1 collects the old generation concurrently. The full catalog and its slices take about 30 MiB of it.
+            "-XX:+UseG1GC",
+            "-Xms96m",
+            "-Xmn48m",
+            "-XX:G1HeapRegionSize=2m",
+            "-XX:ParallelGCThreads=2",
+            // The young generation is fixed, so a heap that grew with the time spent collecting would gain nothing.
+            "-XX:GCTimeRatio=1",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1ExpandByPercentOfAvailable=0",
+            // No request outlives two collections, so a longer-lived object is not worth copying again.
+            "-XX:MaxTenuringThreshold=2",
             "-XX:MaxRAMPercentage=50",
             "-XX:ErgoHeapSizeLimit=2560m",
-            // These let HeapCompactor return the garbage's memory.
-            "-XX:MinHeapFreeRatio=5",
-            "-XX:MaxHeapFreeRatio=10",
-            "-XX:-ShrinkHeapInSteps",
-            "-XX:MarkSweepDeadRatio=0",
             "-XX:TrimNativeHeapInterval=20000",
             // A code cache below 240 MiB is one segment, not three, and so fills fewer huge pages.
             "-XX:ReservedCodeCacheSize=64m",
-            // Otherwise each 10 MiB of new code causes a full collection. Those of HeapCompactor free dead code too.
+            // Otherwise each 10 MiB of new code starts a concurrent collection, with its two pauses.
             "-XX:SweeperThreshold=60",
             "-XX:CICompilerCount=2",
             // A store wakes with cold caches, where optimized code halves the time of a sale. These thresholds compile
@@ -74,20 +77,24 @@ public final class NodeCommandLine {
     private NodeCommandLine() {}
 
     /**
-     * Returns a command that runs the node of {@code configFile} on this process's JDK and jars. The first call
+     * Returns a command that runs {@code node} on this process's JDK and jars. The first call
      * after an installation takes some seconds, to create the {@link AotCache}.
      */
-    public static List<String> buildCommand(NodeId.Role role, Path configFile) {
+    public static List<String> buildCommand(DeploymentDirectory directory, NodeId node) {
         List<String> command = new ArrayList<>(JAVA_COMMAND);
         command.addAll(NativeLibraries.getJavaOptions());
         List<String> sharedCommand = List.copyOf(command);
-        command.addAll(role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS);
+        if (node.role() == NodeId.Role.STORE) {
+            command.addAll(STORE_OPTIONS);
+        } else {
+            command.addAll(HUB_OPTIONS);
+            command.add(HubHeapLimit.createJavaOption(directory, node));
+        }
         command.addAll(Installation.getClassOptions(
-                sharedCommand, configFile.toAbsolutePath().resolveSibling("..").normalize()));
-
-        command.addAll(readUserOptions(role));
+                sharedCommand, directory.root().toAbsolutePath().normalize()));
+        command.addAll(readUserOptions(node.role()));
         command.add(NodeMain.class.getName());
-        command.add(configFile.toAbsolutePath().toString());
+        command.add(directory.getConfigFile(node).toAbsolutePath().toString());
         return command;
     }
 

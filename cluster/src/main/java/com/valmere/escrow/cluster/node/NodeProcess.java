@@ -6,7 +6,6 @@ import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Router;
-import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.LocalDisk;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;
@@ -21,7 +20,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -151,25 +149,6 @@ final class NodeProcess implements AutoCloseable {
         CertificateEndpoint.register(router, loop, credentials);
         startedNode.registerRoutes(router);
         credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));
-        if (startedNode instanceof StoreNode store) {
-            sizeHeapByLoad(store);
-        }
         ProcessMetrics.register(metrics, config, startedNode, credentials);
-    }
-
-    private void sizeHeapByLoad(StoreNode store) {
-        YoungGenerationSizer sizer = new YoungGenerationSizer();
-        LoadMonitor monitor = new LoadMonitor(
-                store::getPosition,
-                store::getBacklogEventCount,
-                store::isLeader,
-                level -> loop.runInBackground(Executors.callable(() -> sizer.resizeGeneration(level))));
-        HeapCompactor compactor = new HeapCompactor(Runtime.getRuntime()::totalMemory, System::gc);
-        loop.scheduleRepeatedly(LoadMonitor.SAMPLE_INTERVAL_MS, monitor);
-        loop.scheduleRepeatedly(HeapCompactor.CHECK_INTERVAL_MS, () -> {
-            if (monitor.getLevel() == LoadMonitor.Level.NORMAL) {
-                compactor.run();
-            }
-        });
     }
 }

@@ -10,8 +10,8 @@ import java.util.zip.ZipFile;
 
 /** Finds at a node's start what the JVM would report only at first use, which may be hours later and in every node. */
 final class StartupChecks {
-    /** A runtime built with jlink may lack these. They serve the outbox, the heap's resizing and Netty. */
-    private static final List<String> REQUIRED_MODULES = List.of("java.net.http", "jdk.management", "jdk.unsupported");
+    /** A runtime built with jlink may lack these. They serve the outbox and Netty. */
+    private static final List<String> REQUIRED_MODULES = List.of("java.net.http", "jdk.unsupported");
 
     private StartupChecks() {}
 

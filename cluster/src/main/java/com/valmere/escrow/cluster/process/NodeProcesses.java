@@ -143,7 +143,7 @@ public final class NodeProcesses {
                 node.id().toString(),
                 NodeMain.class,
                 directory.getConfigFile(node.id()),
-                () -> NodeCommandLine.buildCommand(node.id().role(), directory.getConfigFile(node.id())),
+                () -> NodeCommandLine.buildCommand(directory, node.id()),
                 directory.root().resolve("logs", node.id() + ".log"),
                 List.of(node.peerListenAddress(), node.httpListenAddress()));
     }

@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Arrays;
@@ -28,6 +29,10 @@ public final class Catalog {
     private static final int LENGTH_SHIFT = 54;
     private static final long VALUE_MASK = (1L << LENGTH_SHIFT) - 1;
     private static final long NOT_NUMERIC = -1;
+    private static final long NO_ENTRY = 0;
+
+    /** The keys that move to the next table for each step of the highest key, once the table is nearly full. */
+    private static final int MIGRATION_RATE = 4;
 
     private final int[] itemCounts;
     private volatile long[] entryByKey = LongArrays.EMPTY_ARRAY;
@@ -39,6 +44,11 @@ public final class Catalog {
      * that index the table and the sku's hash in the others, so that a probe rarely reads another item's entry.
      */
     private volatile int[] slots = new int[16];
+
+    /** The table of twice the size that will replace {@link #slots}. It has the keys below {@link #migratedKeyCount}. */
+    private int[] nextSlots = IntArrays.EMPTY_ARRAY;
+
+    private int migratedKeyCount;
 
     Catalog(int shardCount) {
         this.itemCounts = new int[shardCount];
@@ -147,19 +157,33 @@ public final class Catalog {
     private long addEntry(int shard, long entry) {
         int key = Math.toIntExact(Keys.ofItem(itemCounts[shard - 1]++, shard, itemCounts.length));
         entryByKey = LongArrays.grow(entryByKey, key + 1);
+        growTable(key);
         entryByKey[key] = entry;
-        if (key >= slots.length / 5 * 4) {
-            growTable(Math.max(2 * slots.length, HashCommon.nextPowerOfTwo(key + key / 4 + 8)));
-        }
         insertKey(slots, key);
+        if (key < migratedKeyCount) {
+            insertKey(nextSlots, key);
+        }
         return key;
     }
 
-    private void growTable(int capacity) {
-        int[] table = new int[capacity];
-        int oldMask = slots.length - 1;
-        Arrays.stream(slots).filter(slot -> slot != 0).forEach(slot -> insertKey(table, (slot & oldMask) - 1));
-        slots = table;
+    /** Fills the next table a few keys at a time, so that no command rehashes the whole catalog while sales wait. */
+    private void growTable(int newKey) {
+        int keyLimit = slots.length / 5 * 4;
+        int dueKeyCount = keyLimit - MIGRATION_RATE * Math.max(0, keyLimit - newKey);
+        if (dueKeyCount > 0 && nextSlots.length == 0) {
+            nextSlots = new int[2 * slots.length];
+        }
+        for (; migratedKeyCount < dueKeyCount; migratedKeyCount++) {
+            if (entryByKey[migratedKeyCount] != NO_ENTRY) {
+                insertKey(nextSlots, migratedKeyCount);
+            }
+        }
+        if (newKey >= keyLimit) {
+            slots = nextSlots;
+            nextSlots = IntArrays.EMPTY_ARRAY;
+            migratedKeyCount = 0;
+            growTable(newKey);
+        }
     }
 
     private void insertKey(int[] table, int key) {

@@ -195,7 +195,9 @@ final class Directives {
 
     private void applyRetirement(int shard, Session session) {
         KeyQuantities.Builder recall = KeyQuantities.newBuilder();
-        state.streamKeys(shard).forEach(key -> recall.addKeys(key).addQuantities(0));
+        state.getSlices()
+                .streamKeys(shard, state.getShardCount(), state.getCatalog().getItemCount(shard))
+                .forEach(key -> recall.addKeys(key).addQuantities(0));
         applyRecall(recall.build());
         // The store's nodes may be stopped as soon as the shards have this acknowledgement, even during recovery.
         state.releaseCharges();

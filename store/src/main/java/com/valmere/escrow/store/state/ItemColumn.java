@@ -48,21 +48,31 @@ final class ItemColumn {
         }
     }
 
+    /** Returns a read-only copy for another thread, which is valid until {@link #releaseFrozenCopy}. */
+    ItemColumn createFrozenCopy() {
+        ItemColumn copy = new ItemColumn(values.createFrozenCopy(), stride, offset);
+        copy.size = size;
+        return copy;
+    }
+
+    void releaseFrozenCopy() {
+        values.releaseFrozenCopy();
+    }
+
     SnapshotPart captureSnapshot() {
-        PackedLongs capturedValues = values.createFrozenCopy();
-        int capturedSize = size;
+        ItemColumn copy = createFrozenCopy();
         return new SnapshotPart() {
             @Override
             public void writeTo(CodedOutputStream output) throws IOException {
-                output.writeUInt32NoTag(capturedSize);
-                for (int key = 0; key < capturedSize; key++) {
-                    output.writeUInt64NoTag(capturedValues.getValue(getIndex(key)));
+                output.writeUInt32NoTag(copy.size);
+                for (int key = 0; key < copy.size; key++) {
+                    output.writeUInt64NoTag(copy.getValue(key));
                 }
             }
 
             @Override
             public void releasePages() {
-                values.releaseFrozenCopy();
+                releaseFrozenCopy();
             }
         };
     }

@@ -2,29 +2,67 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Computes what an audit compares with each shard's view of this store. */
+/** Computes what an audit compares with each shard's view of this store, from a copy of the state at one moment. */
 public final class SliceDigests {
-    private SliceDigests() {}
+    private final int store;
+    private final long position;
+    private final long[] appliedDirectives;
+    private final int[] itemCounts;
+    private final Slices slices;
+    private final StockRecords stockRecords;
 
+    private SliceDigests(int store, StoreState state) {
+        this.store = store;
+        this.position = state.getLog().getPosition();
+        this.appliedDirectives = IntStream.rangeClosed(1, state.getShardCount())
+                .mapToLong(shard -> state.getSession(shard).getAppliedDirective())
+                .toArray();
+        this.itemCounts = IntStream.rangeClosed(1, state.getShardCount())
+                .map(state.getCatalog()::getItemCount)
+                .toArray();
+        this.slices = state.getSlices().createFrozenCopy();
+        this.stockRecords = state.getStockRecords().createFrozenCopy();
+    }
+
+    /** Blocks for a time that grows with the catalog, so it is not for a node that serves tills. */
     public static List<SliceDigest> computeDigests(int store, StoreState state) {
-        return IntStream.rangeClosed(1, state.getShardCount())
+        List<SliceDigest> digests = new SliceDigests(store, state).hashShards();
+        releaseCopies(state);
+        return digests;
+    }
+
+    public static CompletableFuture<List<SliceDigest>> computeInBackground(
+            EventLoop loop, int store, StoreState state) {
+        return loop.runInBackground(new SliceDigests(store, state)::hashShards)
+                .whenComplete((_, _) -> releaseCopies(state));
+    }
+
+    private static void releaseCopies(StoreState state) {
+        state.getSlices().releaseFrozenCopy();
+        state.getStockRecords().releaseFrozenCopy();
+    }
+
+    private List<SliceDigest> hashShards() {
+        return IntStream.rangeClosed(1, itemCounts.length)
                 .mapToObj(shard -> new SliceDigest(
                         store,
                         shard,
-                        state.getLog().getPosition(),
-                        state.getSession(shard).getAppliedDirective(),
-                        state.streamKeys(shard).map(key -> hashKey(state, key)).sum()))
+                        position,
+                        appliedDirectives[shard - 1],
+                        slices.streamKeys(shard, itemCounts.length, itemCounts[shard - 1])
+                                .map(this::hashKey)
+                                .sum()))
                 .toList();
     }
 
-    private static long hashKey(StoreState state, long key) {
-        return SliceDigest.hashSlice(key, state.getSlices().getSlice(key))
-                + SliceDigest.hashStandby(key, state.getSlices().getStandby(key))
-                + (Keys.isItem(key)
-                        ? SliceDigest.hashStock(key, state.getStockRecords().getStock(key))
-                        : 0);
+    private long hashKey(long key) {
+        return SliceDigest.hashSlice(key, slices.getSlice(key))
+                + SliceDigest.hashStandby(key, slices.getStandby(key))
+                + (Keys.isItem(key) ? SliceDigest.hashStock(key, stockRecords.getStock(key)) : 0);
     }
 }

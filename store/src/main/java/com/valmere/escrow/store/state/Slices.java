@@ -6,6 +6,7 @@ import com.valmere.escrow.store.wire.EncodedRequest;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -14,12 +15,23 @@ import java.util.stream.LongStream;
  */
 public final class Slices {
     private final ItemColumn exclusiveParts;
-    private final ItemColumn standbyParts = new ItemColumn();
-    private final SparseColumn sparseExclusiveParts = new SparseColumn();
-    private final SparseColumn sparseStandbyParts = new SparseColumn();
+    private final ItemColumn standbyParts;
+    private final SparseColumn sparseExclusiveParts;
+    private final SparseColumn sparseStandbyParts;
 
     Slices(ItemColumn exclusiveParts) {
+        this(exclusiveParts, new ItemColumn(), new SparseColumn(), new SparseColumn());
+    }
+
+    private Slices(
+            ItemColumn exclusiveParts,
+            ItemColumn standbyParts,
+            SparseColumn sparseExclusiveParts,
+            SparseColumn sparseStandbyParts) {
         this.exclusiveParts = exclusiveParts;
+        this.standbyParts = standbyParts;
+        this.sparseExclusiveParts = sparseExclusiveParts;
+        this.sparseStandbyParts = sparseStandbyParts;
     }
 
     /** Returns the sum of both parts. */
@@ -63,8 +75,31 @@ public final class Slices {
         }
     }
 
+    /** Returns the items of {@code shard}, then its other keys that have a slice, in the same order on every replica. */
+    LongStream streamKeys(int shard, int shardCount, int itemCount) {
+        return LongStream.concat(
+                IntStream.range(0, itemCount).mapToLong(index -> Keys.ofItem(index, shard, shardCount)),
+                streamSparseKeys()
+                        .filter(key -> Keys.getShard(key, shardCount) == shard)
+                        .sorted());
+    }
+
+    /** Returns a read-only copy for another thread, which is valid until {@link #releaseFrozenCopy}. */
+    Slices createFrozenCopy() {
+        return new Slices(
+                exclusiveParts.createFrozenCopy(),
+                standbyParts.createFrozenCopy(),
+                sparseExclusiveParts.createCopy(),
+                sparseStandbyParts.createCopy());
+    }
+
+    void releaseFrozenCopy() {
+        exclusiveParts.releaseFrozenCopy();
+        standbyParts.releaseFrozenCopy();
+    }
+
     /** Returns the accounts and gift cards that have a slice. */
-    LongStream streamSparseKeys() {
+    private LongStream streamSparseKeys() {
         return LongStream.concat(
                 sparseExclusiveParts.streamKeys(),
                 sparseStandbyParts.streamKeys().filter(key -> getExclusive(key) == 0));

@@ -27,6 +27,12 @@ final class SparseColumn {
         return values.keySet().longStream();
     }
 
+    SparseColumn createCopy() {
+        SparseColumn copy = new SparseColumn();
+        copy.values.putAll(values);
+        return copy;
+    }
+
     void readFrom(CodedInputStream input) throws IOException {
         for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             values.put(input.readFixed64(), input.readUInt64());

@@ -63,6 +63,15 @@ public final class StockRecords {
         }
     }
 
+    /** Returns a read-only copy of the stocks alone for another thread, which is valid until {@link #releaseFrozenCopy}. */
+    StockRecords createFrozenCopy() {
+        return new StockRecords(encodedStocks.createFrozenCopy());
+    }
+
+    void releaseFrozenCopy() {
+        encodedStocks.releaseFrozenCopy();
+    }
+
     void readFrom(CodedInputStream input) throws IOException {
         for (ItemColumn column : columns) {
             column.readFrom(input);

@@ -27,8 +27,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
 public final class StoreState {
@@ -293,14 +291,6 @@ public final class StoreState {
                     .setLastPosition(lastPosition)
                     .build();
         }
-    }
-
-    /** Returns the items of {@code shard}, then its other keys that have a slice, in the same order on every replica. */
-    LongStream streamKeys(int shard) {
-        return LongStream.concat(
-                IntStream.range(0, catalog.getItemCount(shard))
-                        .mapToLong(index -> Keys.ofItem(index, shard, sessions.size())),
-                slices.streamSparseKeys().filter(key -> getShard(key) == shard).sorted());
     }
 
     CreditLimit getCreditLimit() {

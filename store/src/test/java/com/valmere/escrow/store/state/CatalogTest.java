@@ -44,6 +44,22 @@ class CatalogTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, StoreState.MAX_SHARD_COUNT})
+    void everyItemIsFoundWhileShardsGrowTheTableUnevenly(int shardCount) {
+        SplittableRandom random = new SplittableRandom(shardCount);
+        Catalog catalog = new Catalog(shardCount);
+        Map<String, Long> keyBySku = new HashMap<>();
+        for (int page = 0; page < 100; page++) {
+            int shard = random.nextInt(shardCount) + 1;
+            for (int remaining = random.nextInt(60); remaining > 0; remaining--) {
+                String sku = "item " + keyBySku.size();
+                keyBySku.put(sku, catalog.addItem(shard, sku));
+            }
+            assertThat(keyBySku.entrySet()).allMatch(item -> catalog.findKey(item.getKey()) == item.getValue());
+        }
+    }
+
     /** Returns digits of any length, often one small number padded to different lengths, or text up to the limit. */
     private static String createSku(SplittableRandom random) {
         int length = random.nextInt(1, 21);

@@ -2,7 +2,6 @@ package com.valmere.escrow.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
@@ -11,6 +10,7 @@ import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.store.log.EventLog;
 import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.wire.Attempt;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
