@@ -1,5 +1,7 @@
 # The sale path at saturation
 
+The serial collector and the heap's resizing were later replaced: see [store-pauses.md](store-pauses.md).
+
 Goal: 60,000 sales a second from 256 tills on one store, at a p99 of 10 ms or less, without a cost at 33 sales a second.
 
 Figures marked *quiet* are from a 32-core VM that ran nothing else, one run each, after a warm-up at 2,000 sales/s. Its host had other

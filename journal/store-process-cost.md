@@ -1,5 +1,7 @@
 # The cost of a store process
 
+The serial collector and the heap's resizing were later replaced: see [store-pauses.md](store-pauses.md).
+
 A full chain has 5,400 store processes. The goals for each are 100 MiB PSS and a start in 2 s, and for a store 3 ms of
 CPU a sale at 33 sales a second. With the serial collector and otherwise default options, a node with 400,000 items took
 171 MiB, and nearly half of its CPU time went to the JIT compilers.

@@ -49,7 +49,10 @@ public record AuditEndpoints(NodeContext context, StoreStateMachine stateMachine
     }
 
     private CompletableFuture<HttpResponse> readDigests() {
-        return SliceDigests.computeInBackground(context.loop(), context.id().group(), requireState())
+        SliceDigests captured = new SliceDigests(context.id().group(), requireState());
+        return context.loop()
+                .runInBackground(captured::hashShards)
+                .whenComplete((_, _) -> captured.releasePages())
                 .thenApply(digests -> HttpResponse.ofJson(200, Map.of("slice_digests", digests)));
     }
 

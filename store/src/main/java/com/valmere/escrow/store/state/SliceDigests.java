@@ -2,13 +2,12 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
-import com.valmere.escrow.runtime.EventLoop;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Computes what an audit compares with each shard's view of this store, from a copy of the state at one moment. */
 public final class SliceDigests {
+    private final StoreState state;
     private final int store;
     private final long position;
     private final long[] appliedDirectives;
@@ -16,7 +15,9 @@ public final class SliceDigests {
     private final Slices slices;
     private final StockRecords stockRecords;
 
-    private SliceDigests(int store, StoreState state) {
+    /** Captures {@code state} without copying its pages. Call {@link #releasePages} afterwards. */
+    public SliceDigests(int store, StoreState state) {
+        this.state = state;
         this.store = store;
         this.position = state.getLog().getPosition();
         this.appliedDirectives = IntStream.rangeClosed(1, state.getShardCount())
@@ -31,23 +32,20 @@ public final class SliceDigests {
 
     /** Blocks for a time that grows with the catalog, so it is not for a node that serves tills. */
     public static List<SliceDigest> computeDigests(int store, StoreState state) {
-        List<SliceDigest> digests = new SliceDigests(store, state).hashShards();
-        releaseCopies(state);
+        SliceDigests captured = new SliceDigests(store, state);
+        List<SliceDigest> digests = captured.hashShards();
+        captured.releasePages();
         return digests;
     }
 
-    public static CompletableFuture<List<SliceDigest>> computeInBackground(
-            EventLoop loop, int store, StoreState state) {
-        return loop.runInBackground(new SliceDigests(store, state)::hashShards)
-                .whenComplete((_, _) -> releaseCopies(state));
-    }
-
-    private static void releaseCopies(StoreState state) {
+    /** Confined to the event loop. */
+    public void releasePages() {
         state.getSlices().releaseFrozenCopy();
         state.getStockRecords().releaseFrozenCopy();
     }
 
-    private List<SliceDigest> hashShards() {
+    /** May run on any thread. */
+    public List<SliceDigest> hashShards() {
         return IntStream.rangeClosed(1, itemCounts.length)
                 .mapToObj(shard -> new SliceDigest(
                         store,
