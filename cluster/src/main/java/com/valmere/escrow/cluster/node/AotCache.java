@@ -111,6 +111,8 @@ final class AotCache {
         command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", Installation.getClassPath()));
         command.add(TrainingRun.class.getName());
         command.addAll(javaCommand);
+        // Method profiles would cost each node 5 MiB, and shorten only its first minute of sales.
+        command.add("-XX:-AOTRecordTraining");
         command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + outputFile));
         command.addAll(List.of("-cp", Installation.joinClassPath(jars), TrainingStore.class.getName()));
         Process process = new ProcessBuilder(command)

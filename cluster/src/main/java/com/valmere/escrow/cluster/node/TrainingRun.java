@@ -34,7 +34,7 @@ final class TrainingRun {
             Stream.concat(HUB_NODES.stream(), STORE_NODES.stream()).toList();
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
     private static final int ITEM_COUNT = 300;
-    private static final int SALE_COUNT = 600;
+    private static final int SALE_COUNT = 60;
     private static final int LINE_COUNT = 8;
 
     /** Frequent reports keep the run short. No timeout may refuse a sale, however busy the machine is. */
