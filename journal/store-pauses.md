@@ -28,6 +28,7 @@ gave 570 to 640. Expanding one region at a time gave 256 MiB, in one run on a sh
 
 **Saturation on all cores of a quiet machine is not measured.** On the shared one, one run each gave 36,500 sales/s with a longest wait of 39 ms,
 against 28,300 and 294 ms before, under a higher load average. The leader spent 12% of that time in pauses, so a loss is likely.
+Regions of 4 MiB in place of 2, which all runs above had, then cut its concurrent collections from 35 to 3 (30,200 sales/s, 179 MiB at 33/s).
 
 ## Interference
 
@@ -53,7 +54,7 @@ together, and the rejected method profiles below, which raised the calm p50 from
 ## A new leader
 
 It no longer resizes its heap. But its own path is not compiled: its first sale takes 6 to 13 ms, and the p50 of its first 2 s is 4.1 to
-5.1 ms. **Method profiles in the AOT cache failed** (dropping `-XX:-AOTRecordTraining`, with 600 training sales). They gave 3.0 to 4.2 ms there, but that
+5.1 ms. **Method profiles in the AOT cache failed** (commit 8d25a7a). They gave 3.0 to 4.2 ms there, but that
 build's warm p50 was 2.3 to 3.0 ms against 1.8, and it saturated at 20,000 to 24,000 sales/s against 58,000 to 69,000 before any of these changes.
 The likely cause is that the training runs without C2, which keeps the recorded methods from it.
 

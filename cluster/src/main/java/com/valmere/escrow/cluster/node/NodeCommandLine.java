@@ -33,7 +33,8 @@ public final class NodeCommandLine {
             "-XX:+UseG1GC",
             "-Xms96m",
             "-Xmn48m",
-            "-XX:G1HeapRegionSize=2m",
+            // An array above half a region, such as a log segment's index of 1 MiB, can start a concurrent collection.
+            "-XX:G1HeapRegionSize=4m",
             "-XX:ParallelGCThreads=2",
             // The young generation is fixed, so a heap that grew with the time spent collecting would gain nothing.
             "-XX:GCTimeRatio=1",

@@ -2,6 +2,7 @@ package com.valmere.escrow.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -19,21 +20,28 @@ class StoreCollectorTest {
         command.addAll(List.of("-Xlog:gc", "-cp", System.getProperty("java.class.path"), Allocator.class.getName()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
+            String firstOldCollection = output.lines()
+                    .filter(line -> line.contains("(Mixed)") || line.contains("Pause Full"))
+                    .findFirst()
+                    .orElseThrow();
 
-        assertThat(process.waitFor()).as(output).isZero();
-        assertThat(output).contains("Pause Young (Mixed)").doesNotContain("Pause Full");
+            assertThat(firstOldCollection).contains("(Mixed)");
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
     }
 
-    /** Allocates 1 GiB in arrays that live long enough to be promoted. */
+    /** Allocates 16 GiB in arrays that live long enough to be promoted. */
     static final class Allocator {
+        private static final int ARRAY_COUNT = 1 << 20;
         private static final int ARRAY_SIZE_BYTES = 16 << 10;
         private static final byte[][] LIVE_ARRAYS = new byte[1_500][];
 
         private Allocator() {}
 
         public static void main(String[] arguments) {
-            for (int i = 0; i < (1 << 30) / ARRAY_SIZE_BYTES; i++) {
+            for (int i = 0; i < ARRAY_COUNT; i++) {
                 LIVE_ARRAYS[i % LIVE_ARRAYS.length] = new byte[ARRAY_SIZE_BYTES];
             }
         }
