@@ -86,3 +86,16 @@ eight gets an eighth of the sales, items and accounts, rather than an eighth of 
 
 Two versions gave wrong figures with no error. One ignored the slices in catalogue pages, and sold nothing. The next skipped the sales
 of a late timer, and offered half the load on a busy machine. A run without a sale now fails, and every run reports its driver's lag.
+
+## Open: a full shard's storm did not finish
+
+`bench hub --stores 1800 --shards 1 --load-divisor 8` ran once, before the archive had its own loop. Eight minutes after the heal, with
+the killed leader still down, all 1,800 stores were connected and the shard had expired only the 300 that were cut off. But about 200 of the 300
+backlogs were not archived at the new leader's hub, and other stores' history lagged too. The gateway that had taken over the dead
+node's stores had sent 134 GB, against 5.5 GB at the other.
+
+The cause is not confirmed. The suspect is the allowance directory, of which 300 stores already fetch 135 MB in a storm of 7 s, against 6 MB in 15
+calm seconds. A store that falls behind its gateway's merged segments needs the full segment again, which may keep it behind. That traffic
+would raise round trips, and `FetchWindow` then shrinks the transfer of history to its minimum. The run is harsher than a real chain: that
+gateway had 1,200 stores instead of 150, all links shared one proxy, and an emulated store asks for more pages even after a
+response that did not advance its cursor.
