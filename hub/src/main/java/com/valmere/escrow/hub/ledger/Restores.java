@@ -8,7 +8,6 @@ import com.valmere.escrow.hub.wire.RestoreImage;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
-import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,7 +22,7 @@ import java.util.TreeMap;
 final class Restores {
     private static final String DETAIL = "the hubs were restored from a backup, and may have sent it before";
     private static final long REPLAYING = Long.MAX_VALUE;
-    private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(7).toMillis();
+    private static final long MAX_CLOCK_ERROR_MS = 7 * 24 * 3_600_000L;
 
     private final Sessions sessions;
     private final LedgerClock clock;
