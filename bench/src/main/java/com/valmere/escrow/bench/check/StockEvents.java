@@ -14,7 +14,7 @@ public record StockEvents(List<Change> changes, List<Refusal> refusals) {
     public record ShortLine(int product, long requested, long available) {}
 
     /**
-     * @param saleCount the sales of which the chain had every short line
+     * @param saleCount the sales of which the chain had every short line, or the redeemed points
      * @param lineCount the short lines that the chain had
      * @param maxRemainingStock the most units of a scarce product that remained when a line of it was falsely refused
      */

@@ -172,6 +172,8 @@ public record FailoverScenario(
         figures.putCount(
                 prefix + "_false_refusals",
                 run.countFalseRefusals(load).saleCount() + measurements.getCount(Counter.FALSE_BALANCE_REFUSALS));
+        figures.putCount(
+                prefix + "_exhausted_points_refusals", measurements.getCount(Counter.EXHAUSTED_POINTS_REFUSALS));
     }
 
     private static double getGapMs(Round round) {

@@ -56,7 +56,7 @@ public record Measurements(Map<Latency, Histogram> histograms, Map<Counter, Long
         return getHistogram(latency).getValueAtPercentile(percentile) / 1_000.0;
     }
 
-    void add(Counter counter, long count) {
+    public void add(Counter counter, long count) {
         counters.merge(counter, count, Long::sum);
     }
 

@@ -6,12 +6,14 @@ import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
 import com.valmere.escrow.bench.load.Load;
 import com.valmere.escrow.bench.load.LoadResult;
+import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Pacing;
 import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -71,10 +73,23 @@ public final class CheckedRun {
 
     /** Counts the false refusals of {@code load}, given the stock changes of all loads. */
     public FalseRefusals countFalseRefusals(LoadResult load) {
-        return awaitLoads()
+        FalseRefusals stockRefusals = awaitLoads()
                 .stockEvents()
                 .withRefusalsOf(load.stockEvents())
                 .countFalseRefusals(initialTotals, traffic.getProducts());
+        return new FalseRefusals(
+                stockRefusals.saleCount() + countFalseExhaustedRefusals(load),
+                stockRefusals.lineCount(),
+                stockRefusals.maxRemainingStock());
+    }
+
+    /**
+     * Counts the false points refusals with the cause {@code exhausted}. On a chain without earlier sales that is all of
+     * them, because this process knows every balance and never redeems more.
+     */
+    long countFalseExhaustedRefusals(LoadResult load) {
+        boolean isNewChain = Arrays.stream(initialTotals.sold()).allMatch(soldCount -> soldCount == 0);
+        return isNewChain ? load.measurements().getCount(Counter.EXHAUSTED_POINTS_REFUSALS) : 0;
     }
 
     /** Adds every error to {@code figures}. Returns how long the hubs took to show the last operation. */

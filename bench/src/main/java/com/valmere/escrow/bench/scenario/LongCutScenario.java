@@ -74,7 +74,12 @@ public record LongCutScenario(TrafficSettings settings, Duration cutDuration, Du
         figures.putCount("lines", lineCount);
         figures.putPercentage("false_line_pct", run.countFalseRefusals(result).lineCount(), lineCount);
         figures.putPercentage("even_split_false_line_pct", baskets.evenSplitFalseLineCount.sum(), lineCount);
-        figures.putCount("false_points_refusals", result.measurements().getCount(Counter.FALSE_BALANCE_REFUSALS));
+        figures.putCount(
+                "false_points_refusals",
+                result.measurements().getCount(Counter.FALSE_BALANCE_REFUSALS)
+                        + run.countFalseExhaustedRefusals(result));
+        figures.putCount(
+                "exhausted_points_refusals", result.measurements().getCount(Counter.EXHAUSTED_POINTS_REFUSALS));
         figures.putCount("merge_ms", run.checkHubs(figures).toMillis());
         return figures;
     }

@@ -65,8 +65,6 @@ public record PeakScenario(
         figures.putDecimal(prefix + "borrow_p50_ms", measurements.getPercentileMs(Latency.SALE_WITH_BORROW, 50));
         figures.putPercentage(prefix + "refusal_pct", measurements.getCount(Counter.REFUSED_SALES), saleCount);
         putFalseRefusals(figures, prefix, measurements, falseRefusals);
-        figures.putPercentage(
-                prefix + "exhausted_points_pct", measurements.getCount(Counter.EXHAUSTED_POINTS_REFUSALS), saleCount);
         figures.putCount(prefix + "partitioned_sales", measurements.getCount(Latency.SALE_WHILE_PARTITIONED));
         figures.putDecimal(
                 prefix + "partitioned_p99_ms", measurements.getPercentileMs(Latency.SALE_WHILE_PARTITIONED, 99));
@@ -78,6 +76,10 @@ public record PeakScenario(
         figures.putPercentage(
                 prefix + "false_refusal_pct",
                 falseRefusals.saleCount() + measurements.getCount(Counter.FALSE_BALANCE_REFUSALS),
+                measurements.getCount(Latency.SALE));
+        figures.putPercentage(
+                prefix + "exhausted_points_pct",
+                measurements.getCount(Counter.EXHAUSTED_POINTS_REFUSALS),
                 measurements.getCount(Latency.SALE));
     }
 

@@ -63,11 +63,7 @@ public record StoreScenario(
         LoadResult total = run.awaitLoads();
         long saleCount = total.measurements().getCount(Latency.SALE);
         figures.putPercentage("borrow_pct", total.measurements().getCount(Latency.SALE_WITH_BORROW), saleCount);
-        figures.putPercentage(
-                "false_refusal_pct",
-                run.countFalseRefusals(total).saleCount()
-                        + total.measurements().getCount(Counter.FALSE_BALANCE_REFUSALS),
-                saleCount);
+        PeakScenario.putFalseRefusals(figures, "", total.measurements(), run.countFalseRefusals(total));
         run.checkHubs(figures);
         figures.putCount("checked_operations", total.acknowledgements().countOperations());
 

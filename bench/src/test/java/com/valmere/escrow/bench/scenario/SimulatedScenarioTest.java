@@ -8,10 +8,13 @@ import com.valmere.escrow.bench.chain.SimulatedChain;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.ResultFiles;
 import com.valmere.escrow.bench.distributed.RunResults;
+import com.valmere.escrow.bench.load.LoadResult;
+import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.FlashSaleScenario.Round;
 import com.valmere.escrow.bench.scenario.PeakScenario.Prefetch;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs each scenario that needs no real process on a small simulated chain. All times here are virtual. */
 class SimulatedScenarioTest {
@@ -37,7 +42,24 @@ class SimulatedScenarioTest {
         assertThat(figures.getErrors().getDescriptions()).isEmpty();
         assertThat(figures.getValue("sales_per_s")).isBetween(55.0, 65.0);
         assertThat(figures.getValue("partitioned_sales")).isPositive();
+        assertThat(figures.getValue("no_prefetch_exhausted_points_pct")).isZero();
         assertThat(figures.getValue("no_prefetch_borrow_pct")).isGreaterThan(figures.getValue("borrow_pct"));
+    }
+
+    @Test
+    void anExhaustedPointsRefusalIsFalseOnlyOnANewChain() throws IOException {
+        Duration duration = Duration.ofSeconds(1);
+        Traffic traffic = SETTINGS.createStockedTraffic(OperationMix.SALES_ONLY, duration);
+        CheckedRun firstRun = CheckedRun.importAndStart(chain, traffic, _ -> {});
+        LoadResult load = chain.await(firstRun.startLoad(
+                CheckedRun.listStores(chain), CheckedRun.createWindow(chain, Duration.ZERO, duration)));
+        chain.sleep(Duration.ofSeconds(5));
+        CheckedRun secondRun = new CheckedRun(chain, traffic, _ -> {});
+
+        load.measurements().add(Counter.EXHAUSTED_POINTS_REFUSALS, 3);
+
+        assertThat(firstRun.countFalseRefusals(load).saleCount()).isEqualTo(3);
+        assertThat(secondRun.countFalseExhaustedRefusals(load)).isZero();
     }
 
     @Test
@@ -54,20 +76,23 @@ class SimulatedScenarioTest {
         assertThat(figures.getValue("deserted_delivered_sold")).isEqualTo(600);
     }
 
-    @Test
-    void flappingLinksHoardNothing() throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void flappingLinksHoardNothing(TrafficSettings.Stocking stocking) throws IOException {
+        TrafficSettings settings = new TrafficSettings(1, STORE_COUNT, 60, 200, 600, null, stocking);
+
         Figures figures =
-                new FlapScenario(SETTINGS, Duration.ofSeconds(10), Duration.ofSeconds(60)).run(chain, _ -> {});
+                new FlapScenario(settings, Duration.ofSeconds(10), Duration.ofSeconds(60)).run(chain, _ -> {});
 
         assertThat(figures.getErrors().getDescriptions()).isEmpty();
         assertThat(figures.getValue("epochs")).isPositive();
         assertThat(figures.getValue("slice_ratio")).isBetween(0.9, 1.1);
     }
 
-    @Test
-    void longCutIsMerged() throws IOException {
-        TrafficSettings settings =
-                new TrafficSettings(1, STORE_COUNT, 0.2, 200, 600, null, TrafficSettings.Stocking.SHELVES);
+    @ParameterizedTest
+    @EnumSource
+    void longCutIsMerged(TrafficSettings.Stocking stocking) throws IOException {
+        TrafficSettings settings = new TrafficSettings(1, STORE_COUNT, 0.2, 200, 600, null, stocking);
 
         Figures figures =
                 new LongCutScenario(settings, Duration.ofHours(6), Duration.ofSeconds(20)).run(chain, _ -> {});
