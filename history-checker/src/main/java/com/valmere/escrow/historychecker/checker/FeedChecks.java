@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.valmere.escrow.historychecker.history.Event;
 import com.valmere.escrow.historychecker.history.Event.Kind;
 import com.valmere.escrow.historychecker.history.Json;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,10 +18,15 @@ import tools.jackson.databind.JsonNode;
 
 /** The feed delivers each operation, adjustment and compensation once, in order, and by the page that claims it. */
 record FeedChecks(History history, Report report) {
-    /** An entry, and the start of the request that received it. */
-    private record Delivery(long readStartUs, JsonNode entry) {
+    /** An entry, and the start and the end of the request that received it. */
+    private record Delivery(long readStartUs, long readEndUs, JsonNode entry) {
         JsonNode getData() {
             return entry.path("data");
+        }
+
+        /** Whether {@code operation} is of this entry's store, and was sent before the entry was received. */
+        boolean canResultFrom(Operation operation) {
+            return operation.identity().store() == Json.getLong(getData(), "store") && operation.sentUs() < readEndUs;
         }
     }
 
@@ -36,6 +42,7 @@ record FeedChecks(History history, Report report) {
         history.listEvents(Kind.FINAL_HUB_STATE).stream().limit(1).forEach(state -> {
             checkOperations();
             checkAdjustments();
+            checkStoreAdjustments();
             checkCompensations(state);
         });
     }
@@ -105,6 +112,41 @@ record FeedChecks(History history, Report report) {
         checkAdjustmentOrder(deliveries, attemptsByReason);
     }
 
+    /** An adjustment with {@code store} follows that store's find or count of the item. A count causes at most one. */
+    private void checkStoreAdjustments() {
+        List<Operation> sales = history.listAccepted("sales");
+        Map<Key, List<Operation>> unmatchedCounts = new HashMap<>();
+        for (Operation count : history.listAccepted("counts")) {
+            count.listItems()
+                    .forEach(key -> unmatchedCounts
+                            .computeIfAbsent(key, _ -> new ArrayList<>())
+                            .add(count));
+        }
+        for (Delivery delivery : listDeliveries("adjustment")) {
+            JsonNode data = delivery.getData();
+            if (!data.hasNonNull("store")) {
+                continue;
+            }
+            Key key = Key.parse(data);
+            List<Operation> counts = unmatchedCounts.getOrDefault(key, List.of());
+            boolean hasCause = switch (Json.getText(data, "reason")) {
+                case "count" ->
+                    counts.stream()
+                            .filter(delivery::canResultFrom)
+                            .findFirst()
+                            .map(counts::remove)
+                            .orElse(false);
+                case "found_cancelled" ->
+                    Json.getLong(data, "quantity") < 0
+                            && sales.stream()
+                                    .anyMatch(sale -> delivery.canResultFrom(sale) && sale.sumFoundLines(key) > 0);
+                default -> false;
+            };
+            report.checkFact(
+                    Rule.STORE_ADJUSTMENT_HAS_CAUSE, hasCause, () -> "no accepted count or find matches " + delivery);
+        }
+    }
+
     private static boolean matchesAdjustment(Event outcome, JsonNode data) {
         return Json.getLong(data, "quantity") == Json.getLong(outcome.request(), "quantity")
                 && Key.parse(data).equals(Key.parseItemPath(outcome.subject()));
@@ -166,7 +208,7 @@ record FeedChecks(History history, Report report) {
         return history.listSuccesses(Kind.FEED_READ).stream()
                 .flatMap(page -> Json.getList(page.response(), "entries").stream()
                         .filter(entry -> Json.getText(entry, "type").equals(type))
-                        .map(entry -> new Delivery(page.startUs(), entry)))
+                        .map(entry -> new Delivery(page.startUs(), page.endUs(), entry)))
                 .filter(delivery -> delivery.getData().toString().contains('"' + runId))
                 .toList();
     }

@@ -50,6 +50,7 @@ public enum Rule {
     FEED_HAS_ENTRY_ONCE("feed"),
     FEED_IS_ORDERED("feed"),
     FEED_IS_CURRENT("feed"),
+    STORE_ADJUSTMENT_HAS_CAUSE("feed"),
     LATER_EDIT_WINS("item edits"),
     CONNECTED_STORE_OBEYS_BLOCK("item edits"),
     STATUS_IS_DOCUMENTED("general"),

@@ -44,6 +44,19 @@ final class StockBugs {
                     addToField(item, "on_hand", quantity);
                     addToField(item, "unlocated", quantity);
                 }),
+                createBug(
+                        "a count's adjustment names a store that sent no count",
+                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
+                        editor -> findCountAdjustment(editor).put("store", 99)),
+                createBug(
+                        "an item that was never counted is adjusted",
+                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
+                        editor -> findCountAdjustment(editor)
+                                .set("sku", findItem(editor, "PLENTIFUL").get("sku"))),
+                createBug(
+                        "a store's adjustment has an undocumented reason",
+                        Rule.STORE_ADJUSTMENT_HAS_CAUSE,
+                        editor -> findCountAdjustment(editor).put("reason", "correction")),
                 createBug("a repeated count resets a store's record", Rule.STOCK_RECORD_MATCHES_HISTORY, editor -> {
                     Event state = editor.findLastEvent(Kind.FINAL_STORE_STATE);
                     JsonNode line = editor.findOperation(count ->
@@ -186,6 +199,11 @@ final class StockBugs {
                 .filter(condition)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static ObjectNode findCountAdjustment(HistoryEditor editor) {
+        return (ObjectNode)
+                findAdjustment(editor, data -> Json.getText(data, "reason").equals("count"));
     }
 
     private static Operation findShortage(HistoryEditor editor, String code, String cause) {
