@@ -19,6 +19,7 @@ public final class SimulatedHost {
     private final SplittableRandom random;
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
+    private SimulatedMetrics metrics = new SimulatedMetrics();
     private long wallClockOffsetMs;
     private long maxBackgroundDelayUs = 2_000;
 
@@ -48,7 +49,12 @@ public final class SimulatedHost {
                 process,
                 disk,
                 random.split(),
-                new NoOpMetrics());
+                metrics);
+    }
+
+    /** Returns the value of the running process's gauge {@code name}, which must have no labels. */
+    public double readGauge(String name) {
+        return metrics.readGauge(name);
     }
 
     public boolean isRunning() {
@@ -181,6 +187,7 @@ public final class SimulatedHost {
     }
 
     private void stopProcess() {
+        metrics = new SimulatedMetrics();
         if (process != null) {
             process.stop();
             process = null;
