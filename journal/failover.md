@@ -33,6 +33,14 @@ closed connection, and 167 to 202 ms after a pause. The follower after the leade
 - **Comparing the shortest recent fsyncs.** With three slow disks, the leader handed over to a follower that had not yet
   measured its own. The leader's shortest is now compared with the follower's longest.
 
+## The cost of a shard's 300 ms timeout
+
+A shard's minimum leader timeout fell from 1 s to 300 ms, so that an election ends within a borrow's timeout
+([slow-nodes.md](slow-nodes.md) has the gains). That is a loss of tolerance: a leader used to survive a pause of 750 ms, and
+`FailoverTest.keepsAShardLeaderThroughLongCommandsAndWideAreaDelays` now pauses it for only 240 ms. A longer pause of the
+leader alone, such as a full collection, can now cause an election. The test still runs commands that take up to 750 ms on all
+three nodes, and those cause none.
+
 ## A cold leader
 
 In `bench failover` a covered sale sometimes waited 1.0 to 1.5 s, although no gap exceeded 350 ms. The first suspect was a lost
