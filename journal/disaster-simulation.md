@@ -51,7 +51,6 @@ About 6,800 seeds ran, on successive commits. Nearly every bug needed two disast
 |---|---|
 | Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. The audit fails, and a test covers the manual repair. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
 | A fork overwrites a sale that was acknowledged less than 200 ms before the intact peer crashed, if it is its branch's first commit, and the audit passes. A follower that never learned of the commit cannot tell it from an abandoned entry. Recording a range's first commit at once would narrow the window, for one fsync on the loop a range; not tried. | 3 of 2,300 |
-| A void overtakes its sale, the store is rebuilt and forgets the void, and then accepts the sale. The seed would have to carry unmatched voids. | 1 |
 | By reading: if the archive is older than the ledger, operations that an earlier *salvage* appended count twice when they are salvaged again. | 0 |
 | Hubs 1 and 2 were restored from backups on either side of an earlier restore and salvage, and the history then listed a count twice, at its own position and at its salvaged one. Probably the first defect: the two archives were joined. | 30019 at 9cbb6b8 |
 | After a restore of the hubs, a fork of one store and a rollback of another, an item's balance was 9 below its history. Not diagnosed. | 30387 at 9cbb6b8 |

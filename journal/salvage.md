@@ -43,6 +43,18 @@ The history checker then found three more. A retired store stayed in the feed's 
 the empty range before its seed. Its pending delivery lines were never booked, so the hubs now do that. And feed ids were
 positions, so a consumer got 1,421 operations twice after a hub restore; they now derive from the request.
 
+## What a salvage cannot examine
+
+A review found that the command called three kinds of store healthy: one of which no node answers, one with a damaged log
+on a running node, and one of which two hubs have different branches. It now names them and exits 1. The first two are no
+findings of the audit: its released contract is to pass and name a stopped store, and to pass once a damaged node has
+refilled. The hubs are compared by their last operations only. A digest of each history would be exact, but would decode
+it all; the audit's sums already fail in that case.
+
+A rebuilt store forgot a void that had overtaken its sale. Raising the till's expiry to the voided sequence needs no new
+field, but one mistyped sequence would then disable that till's name. The seed lists the identities instead. Block headers
+do not count such voids, so the hub decodes the last day of history for each restart. That cost is not measured.
+
 ## Measured
 
 One run on a busy 32-core machine, with one store and two shards: an old copy with 100,000 ten-line sales took 8.5 s to

@@ -356,6 +356,7 @@ paths:
                 properties:
                   position: {type: integer, format: int64, description: The end of the log named `current`.}
                   preserved_logs: {type: array, items: {type: string}, description: The names of the forked logs.}
+                  has_damaged_log: {type: boolean, description: The data directory has `raft-log-corrupt/`.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/logs/{name}:
     get:
@@ -1307,11 +1308,18 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [salvaged_count, reused_identity_count, pruned_count, complete_through]
+                required: [salvaged_count, reused_identity_count, pruned_identities, complete_through]
                 properties:
                   salvaged_count: {type: integer, format: int64}
                   reused_identity_count: {type: integer, format: int64}
-                  pruned_count: {type: integer, format: int64}
+                  pruned_identities:
+                    type: array
+                    description: The operations that were left out, because pruned history may have held them.
+                    items:
+                      type: object
+                      properties:
+                        till: {type: string}
+                        sequence: {type: integer, format: int64}
                   complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:

@@ -8,6 +8,7 @@ import com.valmere.escrow.cluster.config.Deployment;
 import com.valmere.escrow.cluster.config.HostLayout;
 import com.valmere.escrow.cluster.config.Regions;
 import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.cluster.restore.Salvage;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.net.URI;
@@ -199,8 +200,10 @@ final class StoreCommand {
                 removeNodes(client.getDeployment());
                 getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
                 if (isLost) {
-                    StoreRebuildCommand.endHistories(client, directory, sources, List.of(store), getOutput());
+                    Salvage salvage =
+                            StoreRebuildCommand.endHistories(client, directory, sources, List.of(store), getOutput());
                     StoreRebuildCommand.bookGaps(client, getOutput());
+                    salvage.requireVerifiedLogs();
                 } else if (isForced) {
                     getOutput()
                             .println(

@@ -63,13 +63,14 @@ final class StoreRebuildCommand extends BaseCommand {
                 requireEmptyDirectories(nodes);
                 cluster.killNodes(nodes.stream().map(NodePlacement::id).toList());
             }
-            endHistories(client, directory, sources, stores.stores(), getOutput());
+            Salvage salvage = endHistories(client, directory, sources, stores.stores(), getOutput());
             if (cluster != null) {
                 startNewNodes(cluster, nodes);
             } else {
                 getOutput().println("Now run 'escrow host format' on the stores' hosts, and start their nodes.");
             }
             bookGaps(client, getOutput());
+            salvage.requireVerifiedLogs();
         }
     }
 
@@ -130,7 +131,7 @@ final class StoreRebuildCommand extends BaseCommand {
     }
 
     /** Salvages what is left of {@code stores}, whose nodes do not run, and ends their histories. */
-    static void endHistories(
+    static Salvage endHistories(
             DeploymentClient client,
             DirectoryOption directory,
             SalvageSources sources,
@@ -141,9 +142,10 @@ final class StoreRebuildCommand extends BaseCommand {
                 new StoppedDirectories(client.getDeployment().settings().shardCount())) {
             sources.addNamedDirectories(stopped);
             SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
-            new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println)
-                    .rebuildStores(stores, stopped.getLogs())
+            Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
+            salvage.rebuildStores(stores, stopped.getLogs())
                     .forEach(rebuilt -> output.println(describeHistory(rebuilt)));
+            return salvage;
         }
     }
 

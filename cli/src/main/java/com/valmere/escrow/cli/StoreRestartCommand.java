@@ -65,19 +65,39 @@ abstract class StoreRestartCommand extends BaseCommand {
             requireRetired(client, retiredStores);
             Salvage salvage =
                     new Salvage(new DeploymentAccess(client), Duration.ofSeconds(timeoutSeconds), getOutput()::println);
-            List<Integer> restartedStores = planRestarts(salvage.diagnoseStores(stores), stopped.listStores());
+            List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
+            List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores());
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
-                getOutput().println("Nothing to salvage at the stores that answer.");
-            } else if (!isDryRun) {
+                requireNoOmissions(diagnoses);
+                getOutput().println("Nothing to salvage.");
+            } else if (isDryRun) {
+                requireNoOmissions(diagnoses);
+            } else {
                 recoverCatalog(client, restartedStores);
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 StoreRebuildCommand.bookGaps(client, getOutput());
                 salvage.requireVerifiedLogs();
-getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
+                requireNoOmissions(diagnoses);
+                getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
             }
+        }
+    }
+
+    private void requireNoOmissions(List<Diagnosis> diagnoses) {
+        diagnoses.stream()
+                .flatMap(Diagnosis::describeOmissions)
+                .forEach(omission -> getOutput().println("Not examined: " + omission + "."));
+        List<Integer> stores = diagnoses.stream()
+                .filter(diagnosis -> !diagnosis.omissions().isEmpty())
+                .map(Diagnosis::store)
+                .toList();
+        if (!stores.isEmpty()) {
+            throw new CommandException(
+                    "these stores have data that was not examined, and that may hold operations which the hubs lack: "
+                            + formatList(stores) + ".");
         }
     }
 
@@ -93,16 +113,12 @@ getOutput().println("Every operation on these logs is merged, and the open store
     private List<Integer> planRestarts(List<Diagnosis> diagnoses, List<Integer> namedStores) {
         List<Integer> restartedStores = new ArrayList<>();
         List<Integer> unreachableStores = new ArrayList<>();
-        List<Integer> skippedStores = new ArrayList<>();
         for (Diagnosis diagnosis : diagnoses) {
             diagnosis.describeFindings().forEach(finding -> getOutput().println("Found: " + finding + "."));
             if (needsRestart(diagnosis) || namedStores.contains(diagnosis.store())) {
                 (diagnosis.hasQuorum() ? restartedStores : unreachableStores).add(diagnosis.store());
-            } else if (!diagnosis.hasQuorum()) {
-                skippedStores.add(diagnosis.store());
             }
         }
-        printList("Not examined, because they do not answer: stores", skippedStores);
         if (!unreachableStores.isEmpty()) {
             throw new CommandException("these stores do not answer: " + formatList(unreachableStores)
                     + ". Start two nodes of each, with this release, or name the others with --stores. A store with one disk left"

@@ -16,6 +16,7 @@ public interface Disk {
     /** Opens {@code name} for reading and writing, and creates it if it is absent. */
     DiskFile openFile(String name) throws IOException;
 
+    /** Returns whether {@code name} is a file or a subdirectory. An empty subdirectory may count as absent. */
     boolean exists(String name);
 
     /** Returns the names of the files, without subdirectories, in sorted order. */

@@ -47,6 +47,20 @@ class RebuildTest extends SalvageFixture {
     }
 
     @Test
+    void aRebuiltStoreRefusesASaleThatItsVoidOvertook() throws IOException {
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 2)));
+        Request sale = createSale(5);
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertThat(client.awaitAnswer(sale).body().path("code").asString("")).isEqualTo("voided");
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertBalances(1);
+    }
+
+    @Test
     void aRebuiltStoreDoesNotApplyAPrunedSaleAgain() throws IOException {
         Request sale = createWrite(1, "/v1/sales", Map.of("lines", createLines(5)));
         client.await(sale);

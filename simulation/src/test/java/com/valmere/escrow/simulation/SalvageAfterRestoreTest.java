@@ -62,6 +62,7 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         archiveFilter.heal();
         reportFilter.heal();
         simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listFindings()).contains("store 1 has different branches in the hubs' archives");
 
         runAudit("?book_gaps=1");
         assertThat(runAudit("").findValuesAsString("difference_count")).anyMatch(count -> !count.equals("0"));

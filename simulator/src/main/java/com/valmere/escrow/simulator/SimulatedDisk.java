@@ -31,7 +31,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        if (!exists(name)) {
+        if (!hasFile(name)) {
             volume.changeDirectory(null, directory + name, new FileContent(volume.createIdentity()));
         }
         return new SimulatedFile(volume, getContent(directory + name));
@@ -39,6 +39,11 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public boolean exists(String name) {
+        String prefix = directory + name + "/";
+        return hasFile(name) || volume.files.keySet().stream().anyMatch(path -> path.startsWith(prefix));
+    }
+
+    private boolean hasFile(String name) {
         return volume.files.containsKey(directory + name);
     }
 
@@ -52,7 +57,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void delete(String name) throws IOException {
-        if (exists(name)) {
+        if (hasFile(name)) {
             volume.changeDirectory(directory + name, null, getContent(directory + name));
         }
     }

@@ -97,6 +97,14 @@ public final class DeploymentClient implements AutoCloseable {
                         .equals(Optional.of("connected"));
     }
 
+    /** Returns false also if the store node does not answer, or has no quorum. */
+    public boolean isSuperseded(NodePlacement node) {
+        return probeNode(node, "/v1/log-summary")
+                .filter(response ->
+                        response.parseJson().required("is_superseded").asBoolean())
+                .isPresent();
+    }
+
     private ApiClient createClient(List<NodePlacement> nodes) {
         NodeId first = nodes.getFirst().id();
         return new ApiClient(

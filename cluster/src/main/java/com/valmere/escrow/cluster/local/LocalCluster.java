@@ -24,6 +24,9 @@ import java.util.List;
 public final class LocalCluster {
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(5);
 
+    /** Lets a superseded store take the seed of a salvage that has already finished. */
+    private static final Duration SEED_TIMEOUT = Duration.ofSeconds(5);
+
     private final DeploymentDirectory directory;
     private final ClusterFiles files;
     private final NodeProcesses processes;
@@ -180,6 +183,7 @@ public final class LocalCluster {
                         return true;
                     }
                     processes.requireRunning(nodes);
+                    requireNotSuperseded(client, node);
                     return false;
                 });
                 if (!isConnected) {
@@ -187,6 +191,15 @@ public final class LocalCluster {
                             node, "is not ready and connected after " + CONNECT_TIMEOUT.toSeconds() + " s"));
                 }
             }
+        }
+    }
+
+    private void requireNotSuperseded(DeploymentClient client, NodePlacement node) {
+        if (node.id().role() == NodeId.Role.STORE
+                && !Polling.waitUntil(SEED_TIMEOUT, () -> !client.isSuperseded(node))) {
+            throw new CommandException("store " + node.id().group()
+                    + " is superseded, so it cannot connect. All nodes are running. Run 'escrow store salvage --dir "
+                    + directory.root() + "'.");
         }
     }
 }

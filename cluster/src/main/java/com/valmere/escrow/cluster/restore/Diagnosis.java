@@ -2,6 +2,7 @@ package com.valmere.escrow.cluster.restore;
 
 import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
@@ -17,29 +18,47 @@ import java.util.stream.Stream;
  * How one store's logs differ from what the hubs have of it.
  *
  * @param findings each continues a sentence that starts with the store; empty if the store needs no salvage
+ * @param omissions in the same form, the data that a salvage of the running nodes does not read, with the remedy
  */
-public record Diagnosis(int store, boolean hasQuorum, List<String> findings) {
+public record Diagnosis(int store, boolean hasQuorum, List<String> findings, List<String> omissions) {
 
     /** The store is read between two reads of the hubs, so a difference in either direction is no race with its sales. */
     static Diagnosis diagnoseStore(SalvageClient client, int store) {
         Map<NodeId, SalvageEndpoints.NodeLogs> logsByNode = client.probeNodes(store);
         if (logsByNode.isEmpty()) {
-            return new Diagnosis(store, false, List.of());
+            return new Diagnosis(
+                    store,
+                    false,
+                    List.of(),
+                    List.of("has no node that answers; start its nodes, or leave it out with --stores"));
         }
+        List<String> omissions = new ArrayList<>();
+        logsByNode.forEach((node, logs) -> {
+            if (logs.hasDamagedLog()) {
+                omissions.add("has a damaged log at " + node
+                        + "; give a copy of that node's data directory to --from, and then delete its "
+                        + RaftLog.QUARANTINE_DIRECTORY + "/");
+            }
+        });
         SalvageStatus earlier = client.findStatus(store).orElse(null);
         if (earlier == null) {
-            return new Diagnosis(store, true, List.of("is unknown to the hubs, whose backup precedes its opening"));
+            return new Diagnosis(
+                    store, true, List.of("is unknown to the hubs, whose backup precedes its opening"), omissions);
         }
         List<String> findings = new ArrayList<>();
+        if (haveDifferentBranches(client.probeHubStatuses(store))) {
+            findings.add("has different branches in the hubs' archives");
+            omissions.add("has an archived branch that hub 1 lacks; see Limits in docs/recovery.md");
+        }
         logsByNode.forEach((node, logs) -> logs.preservedLogs()
                 .forEach(name -> findings.add("has forked, and " + node + " preserves the other branch as " + name)));
         LogSummary summary = client.probeSummary(logsByNode.keySet(), earlier).orElse(null);
         if (summary == null) {
             findings.add("has no quorum, so " + logsByNode.keySet() + " may hold operations that no hub has");
-            return new Diagnosis(store, false, findings);
+            return new Diagnosis(store, false, findings, omissions);
         }
         describeLog(earlier, summary, client.getStatus(store)).ifPresent(findings::add);
-        return new Diagnosis(store, true, findings);
+        return new Diagnosis(store, true, findings, omissions);
     }
 
     public boolean needsSalvage() {
@@ -50,9 +69,26 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings) {
         return findings.stream().map(finding -> "store " + store + " " + finding);
     }
 
+    public Stream<String> describeOmissions() {
+        return omissions.stream().map(omission -> "store " + store + " " + omission);
+    }
+
     /** Returns whether the store will upload the rest of its log by itself, so that its operations keep their positions. */
     static boolean canUpload(SalvageStatus hubs, LogSummary log) {
         return !isBehind(hubs, log) && hubs.archivedPosition() >= log.minArchivedPosition();
+    }
+
+    /** Compares only the ends of the histories, so a hub that lags is no finding. */
+    private static boolean haveDifferentBranches(List<SalvageStatus> hubs) {
+        return hubs.stream().anyMatch(hub -> hubs.stream().anyMatch(other -> lacksLastOperation(hub, other)));
+    }
+
+    /** A {@code hub} without a last operation may have pruned it. */
+    private static boolean lacksLastOperation(SalvageStatus hub, SalvageStatus other) {
+        return hub.lastOperationPosition() > 0
+                && hub.lastOperationPosition() <= other.lastOperationPosition()
+                && other.lastOperationPosition() <= hub.archivedPosition()
+                && hub.lastOperationTimeMs() != other.lastOperationTimeMs();
     }
 
     private static Optional<String> describeLog(SalvageStatus earlier, LogSummary log, SalvageStatus later) {

@@ -98,12 +98,12 @@ public final class Salvage {
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
     }
 
-    /** Throws {@link CommandException} if a stopped or preserved log had operations that pruned history may or may not have held. */
+    /** Throws {@link CommandException} if a stopped, preserved or diverged log had operations that pruned history may or may not have held. */
     public void requireVerifiedLogs() {
         if (!unverifiedLogs.isEmpty()) {
             throw new CommandException(
                     "the history is pruned past operations of " + String.join(", ", unverifiedLogs)
-                            + ", so they were left out, although the hubs may never have had them. Those logs are kept. All other operations are merged.");
+                            + ", so they were left out, although the hubs may never have had them. Preserved logs are kept. All other operations are merged.");
         }
     }
 
@@ -208,14 +208,20 @@ public final class Salvage {
                 "of them under an identity that a till also used for another request");
         reportCount(
                 store,
-                total.prunedCount(),
+                total.prunedIdentities().size(),
                 "operations of " + name + " left out, because the history is pruned past them");
-        // A store's own log regularly overlaps pruned history, because both are retained for seven days.
-        if (total.prunedCount() > 0 && !name.equals(CURRENT_LOG_NAME)) {
-            unverifiedLogs.add(name);
-            return Optional.empty();
+        // An intact store's log regularly overlaps pruned history, because both are retained for seven days.
+        boolean isCurrent = name.equals(CURRENT_LOG_NAME);
+        if (total.prunedIdentities().isEmpty()
+                || (isCurrent && !client.getSummary(store, status).isDiverged())) {
+            return Optional.of(page.logId());
         }
-        return Optional.of(page.logId());
+        total.prunedIdentities()
+                .forEach(identity -> progressListener.accept("Store " + store + ": left out till " + identity.till()
+                        + ", sequence " + identity.sequence() + "."));
+        unverifiedLogs.add(isCurrent ? "the log of store " + store : name);
+        // The store restarts only if its log is named.
+        return isCurrent ? Optional.of(page.logId()) : Optional.empty();
     }
 
     private void reportCount(int store, long count, String subject) {

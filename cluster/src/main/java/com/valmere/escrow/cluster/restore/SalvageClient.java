@@ -4,6 +4,7 @@ import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.archive.rebuild.SalvagedPage;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -50,6 +51,18 @@ record SalvageClient(NodeAccess access, Duration timeout) {
 
     SalvageStatus getStatus(int store) {
         return findStatus(store).orElseThrow(() -> new CommandException("the ledger has no store " + store + "."));
+    }
+
+    /** Returns the status by each hub's own archive, without the hubs that do not answer one request. */
+    List<SalvageStatus> probeHubStatuses(int store) {
+        return access
+                .mapAll(
+                        NodeId.ofHub(1, Keys.getHomeShard(store, access.getShardCount()))
+                                .getGroupMembers(),
+                        node -> probeNode(node, getStorePath(store, "/salvage"), SalvageStatus.class))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Returns the stores from which a shard has just heard. */

@@ -49,8 +49,7 @@ final class Rebuilds {
     /** Returns the image without its large parts. */
     RebuildsImage createSummary() {
         RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums();
-        summary.getRebuildsBuilderList()
-                .forEach(rebuild -> rebuild.getSeedBuilder().clearTills().clearPendingDeliveryLines());
+        summary.getRebuildsBuilderList().forEach(Rebuilds::clearSeedLists);
         return summary.build();
     }
 
@@ -186,8 +185,7 @@ final class Rebuilds {
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)
                     .forEach(branches::addRebuilds);
-            branches.getRebuildsBuilderList()
-                    .forEach(rebuild -> rebuild.getSeedBuilder().clearTills().clearPendingDeliveryLines());
+            branches.getRebuildsBuilderList().forEach(Rebuilds::clearSeedLists);
             return findSeed(session) == null
                     ? branches
                     : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
@@ -218,5 +216,9 @@ final class Rebuilds {
 
     private static boolean isAwaitingRetirement(Session session) {
         return session.isRetiring() && !session.isRetired();
+    }
+
+    private static void clearSeedLists(StoreRebuild.Builder rebuild) {
+        rebuild.getSeedBuilder().clearTills().clearPendingDeliveryLines().clearVoidedIdentities();
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -22,7 +23,7 @@ public record SalvageEndpoints(
     public static final String CURRENT_LOG = "current";
 
     /** What one node holds, with or without a quorum. */
-    public record NodeLogs(long position, List<String> preservedLogs) {}
+    public record NodeLogs(long position, List<String> preservedLogs, boolean hasDamagedLog) {}
 
     public void registerRoutes(Routes routes) {
         routes.add("GET", "/v1/logs", Routes.Access.TILL, _ -> listLogs());
@@ -35,8 +36,10 @@ public record SalvageEndpoints(
     private CompletableFuture<HttpResponse> listLogs() {
         return preservedLogs
                 .listNames()
-                .thenApply(names -> HttpResponse.ofJson(
-                        200, new NodeLogs(getState().getLog().getPosition(), names)));
+                .thenCombine(
+                        context.loop().runInBackground(() -> context.disk().exists(RaftLog.QUARANTINE_DIRECTORY)),
+                        (names, hasDamagedLog) -> HttpResponse.ofJson(
+                                200, new NodeLogs(getState().getLog().getPosition(), names, hasDamagedLog)));
     }
 
     private CompletableFuture<HttpResponse> readPage(HttpRequest request) {

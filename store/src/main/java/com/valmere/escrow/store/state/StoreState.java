@@ -3,6 +3,7 @@ package com.valmere.escrow.store.state;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
@@ -26,7 +27,9 @@ import com.valmere.escrow.store.wire.StoreSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** All of a store's replicated state. Confined to the event loop; only {@link StoreStateMachine} changes it. */
 public final class StoreState {
@@ -48,7 +51,8 @@ public final class StoreState {
     private volatile int formatVersion;
     private long retentionTimeMs;
     private long archivedPosition;
-    private StoreSeed seed;
+    private final StoreSeed seed;
+    private final Set<Identity> voidedIdentities;
     private boolean isSuperseded;
     private boolean isRestarting;
     private Divergence divergence;
@@ -77,6 +81,9 @@ public final class StoreState {
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
         this.seed = snapshot.getSeed();
+        this.voidedIdentities = seed.getVoidedIdentitiesList().stream()
+                .map(voided -> new Identity(voided.getTill(), voided.getSequence()))
+                .collect(Collectors.toSet());
         this.isSuperseded = snapshot.getIsSuperseded();
         this.isRestarting = snapshot.getIsRestarting();
         this.divergence = snapshot.getDivergence();
@@ -213,6 +220,10 @@ public final class StoreState {
         return seed;
     }
 
+    boolean isVoidedBySeed(Identity identity) {
+        return isUpgraded() && voidedIdentities.contains(identity);
+    }
+
     /**
      * Returns whether a shard has ever accepted this store's position. Until then the store may be the empty successor
      * of a lost one, so it records nothing.
@@ -268,11 +279,10 @@ public final class StoreState {
         log.restartLog(newSeed, retentionTimeMs, isUpgraded(), divergence.getLastPosition() > 0);
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
+                .setSeed(newSeed.toBuilder().clearTills().clearPendingDeliveryLines())
                 .addAllPendingDeliveryLines(newSeed.getPendingDeliveryLinesList());
         StoreState restarted = createEmpty(retained, sessions.size(), log);
         restarted.sessions.forEach(session -> session.restartSession(newSeed));
-        restarted.seed =
-                newSeed.toBuilder().clearTills().clearPendingDeliveryLines().build();
         restarted.retentionTimeMs = retentionTimeMs;
         restarted.isRestarting = true;
         return restarted;

@@ -28,7 +28,7 @@ final class PageComparison {
     private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
     private final List<RecordedOperation> missingOperations = new ArrayList<>();
     private final List<BlockHeader> prunedHeaders = new ArrayList<>();
-    private int prunedCount;
+    private final List<Identity> prunedIdentities = new ArrayList<>();
 
     PageComparison(DecodedPage page, ArchiveStorage storage, List<Extent> extents) throws IOException {
         Set<Identity> identities = page.operations().stream()
@@ -62,9 +62,9 @@ final class PageComparison {
         return prunedHeaders.isEmpty() ? 0 : prunedHeaders.getLast().getLastPosition();
     }
 
-    /** Returns how many of the page's operations count as archived because pruned history may have held them. */
-    int getPrunedCount() {
-        return prunedCount;
+    /** Returns the page's operations that cannot be compared, because pruned history may have held them. */
+    List<Identity> getPrunedIdentities() {
+        return prunedIdentities;
     }
 
     /** Returns how many missing operations have an identity under which the history has another request. */
@@ -113,7 +113,7 @@ final class PageComparison {
         if (prunedHeaders.stream()
                 .anyMatch(pruned -> recorded.position() <= pruned.getLastPosition()
                         && Block.mayContain(pruned, recorded.request().identity()))) {
-            prunedCount++;
+            prunedIdentities.add(request.identity());
         } else {
             missingOperations.add(recorded);
         }

@@ -141,7 +141,7 @@ record PageSalvager(
                 new SalvagedPage(
                         missing.size(),
                         comparison.countReusedIdentities(),
-                        comparison.getPrunedCount(),
+                        comparison.getPrunedIdentities(),
                         settledPosition > page.header().getLastPosition() && hasOperationAt(settledPosition, extents)
                                 ? settledPosition
                                 : page.header().getLastPosition()));

@@ -67,6 +67,9 @@ final class RebuildCommands {
         StoreSeed.Builder fullSeed = seed.toBuilder()
                 .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
+        if (seed.getTarget() != StoreSeed.Target.TARGET_NONE) {
+            fullSeed.addAllVoidedIdentities(UnmatchedVoids.findVoidedIdentities(storage, extents));
+        }
         return IntStream.range(0, shards.size())
                 .mapToObj(index -> RebuildStore.newBuilder()
                         .setSeed(fullSeed)

@@ -1,0 +1,53 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A salvage reports the data that it cannot compare with the history. */
+class SalvageOmissionTest extends SalvageFixture {
+    @Test
+    void stoppedStoreAndDamagedLogAreReportedWithoutFailingTheAudit() throws IOException {
+        assertThat(listOmissions()).isEmpty();
+        NodeId node = STORE_NODES.getFirst();
+        simulator.getHost(node).crash();
+        RaftLog.quarantineFiles(simulator.getHost(node).getDisk(), 1);
+        cluster.startNode(node);
+        ApiClient.getStoreNodes(2).forEach(stopped -> simulator.getHost(stopped).crash());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listOmissions())
+                .satisfiesExactly(
+                        omission -> assertThat(omission).startsWith("store 1 has a damaged log at store-1-1"),
+                        omission -> assertThat(omission).startsWith("store 2 has no node that answers"));
+        assertThat(listFindings()).isEmpty();
+    }
+
+    @Test
+    void saleOfAnOldCopyInPrunedHistoryIsListed() throws IOException {
+        forkStore(() -> sellItems(1, 1), () -> {
+            lastSequence = 0;
+            sellItems(1, 10);
+        });
+        shiftWallClocks(listHubNodes(), 10);
+        assertThat(pruneHistory(7)).isOne();
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        salvageStore();
+
+        assertThat(progressLines).contains("Store 1: left out till t, sequence 1.");
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the log of store 1");
+    }
+
+    private List<String> listOmissions() {
+        return salvage.diagnoseStores(STORES).stream()
+                .flatMap(Diagnosis::describeOmissions)
+                .toList();
+    }
+}
