@@ -2,6 +2,7 @@ package com.valmere.escrow.systemtests;
 
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
@@ -17,6 +18,7 @@ import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -64,6 +66,7 @@ abstract class RunbookFixture {
 
         hosts.runAsOperator(readDeployStep(INIT_STEP));
         client = new DeploymentClient(hosts.getOperatorDirectory());
+        hosts.installProgram(INITIAL_HOSTS);
         installFiles(INITIAL_HOSTS);
         formatAndStart(INITIAL_HOSTS);
         waitForMode(1, "connected");
@@ -71,7 +74,7 @@ abstract class RunbookFixture {
                 .containsSubsequence("store-1-1", "connected", "3 rows of products", "1 row of accounts");
     }
 
-    /** A runbook can leave a data directory in a state that only the next start refuses. */
+    /** A runbook can leave a data directory in a state that only a start after a crash refuses. */
     @AfterEach
     void restartAllNodes() throws IOException {
         if (!Boolean.getBoolean("extended")) {
@@ -82,8 +85,9 @@ abstract class RunbookFixture {
         stores.forEach(this::waitUntilMerged);
         long expectedSoldCount = getHubs().getItem(RESTART_SKU).sold() + stores.size();
         List<String> hostNames = new ArrayList<>(HUB_HOSTS);
-        stores.forEach(store -> hostNames.addAll(store == 1 ? STORE_1_HOSTS : STORE_2_HOSTS));
-        hosts.runOnHosts(hostNames, "systemctl stop escrow.target\nsystemctl start escrow.target");
+        stores.forEach(store -> hostNames.addAll(getStoreHosts(store)));
+        killNodes(hostNames);
+        hosts.runOnHosts(hostNames, "systemctl start escrow.target");
         waitUntilAsserted(() -> assertThat(deployment.nodes()).allMatch(client::isConnected));
         stores.forEach(store -> createTill(store).sellItem(RESTART_SKU, 1).requireSuccess());
         stores.forEach(this::waitUntilMerged);
@@ -118,6 +122,34 @@ abstract class RunbookFixture {
         hosts.runOnHosts(hostNames, "systemctl stop escrow.target\n" + commands + "\nsystemctl start escrow.target");
     }
 
+    void killNodes(List<String> hostNames) throws IOException {
+        for (String host : hostNames) {
+            hosts.killNodes(host);
+        }
+    }
+
+    /**
+     * Sells {@code quantity} while the hubs are stopped, kills the store's nodes, and moves their data directories to
+     * {@code outputDirectory}, which then has the only record of that sale.
+     */
+    void removeDisksWithUnreportedSale(int store, long quantity, String outputDirectory) throws IOException {
+        getHubs().waitForPropagation();
+        hosts.runOnHosts(HUB_HOSTS, "systemctl stop escrow.target");
+        createTill(store).sellItem(SKU, quantity).requireSuccess();
+        killNodes(getStoreHosts(store));
+        hosts.runOnHosts(
+                getStoreHosts(store), "mkdir -p %1$s && mv /var/lib/escrow/data/* %1$s".formatted(outputDirectory));
+        hosts.runOnHosts(
+                HUB_HOSTS,
+                "systemctl start escrow.target\n"
+                        + readRunbook("Replace a node").getFirst());
+    }
+
+    /** Store 3 opens on the hosts of store 2, which has closed by then. */
+    private static List<String> getStoreHosts(int store) {
+        return store == 1 ? STORE_1_HOSTS : STORE_2_HOSTS;
+    }
+
     void upgradeHosts(List<String> hostNames, SalesLoad load) {
         for (String command : RunbookHosts.splitCommands(readRunbook("Upgrade").getFirst())) {
             hosts.runOnHosts(hostNames, command);
@@ -146,6 +178,12 @@ abstract class RunbookFixture {
                 .filter(line -> line.startsWith("escrow_certificate_expiry_time_seconds"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    int readReadinessStatus(NodeId node) {
+        return assertDoesNotThrow(
+                        () -> client.createNodeClient(node).sendOnce("GET", "/readyz", null, Duration.ofSeconds(10)))
+                .status();
     }
 
     void waitForMode(int store, String mode) {

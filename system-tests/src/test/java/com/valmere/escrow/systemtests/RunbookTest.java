@@ -223,6 +223,8 @@ class RunbookTest extends RunbookFixture {
         hosts.destroyHost(firstLost);
         till.sellItem(SKU, 20).requireSuccess();
         hosts.destroyHost(secondLost);
+        NodeId node = HUB_HOSTS.contains(survivor) ? NodeId.ofHub(3, 1) : NodeId.ofStore(1, 1);
+        waitUntilAsserted(() -> assertThat(readReadinessStatus(node)).isEqualTo(503));
 
         hosts.runOnHosts(
                 List.of(survivor),
@@ -270,6 +272,44 @@ class RunbookTest extends RunbookFixture {
 
     @Test
     @Order(9)
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    void aRebuildMergesTheSalesOnAFoundDisk() throws IOException {
+        long expectedSoldCount = getHubs().getItem(SKU).sold() + 31;
+        removeDisksWithUnreportedSale(1, 30, "found/rebuilt");
+
+        hosts.runAsOperator(readRunbook("Rebuild a store that lost all three disks")
+                        .getFirst()
+                        .strip() + " --from found/rebuilt/store-1-1 --from found/rebuilt/store-1-2");
+        formatAndStart(STORE_1_HOSTS);
+        waitForMode(1, "connected");
+
+        createTill(1).sellItem(SKU, 1).requireSuccess();
+        waitUntilMerged(1);
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(expectedSoldCount);
+        assertThat(hosts.runAsOperator("escrow audit --dir chain")).contains("Audit passed");
+    }
+
+    @Test
+    @Order(10)
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    void retiringALostStoreMergesTheSalesOnAFoundDisk() throws IOException {
+        long expectedSoldCount = getHubs().getItem(SKU).sold() + 40;
+        hosts.runAsOperator(readRunbook("Open a store").getFirst());
+        reopenClient();
+        installFiles(STORE_2_HOSTS);
+        formatAndStart(STORE_2_HOSTS);
+        waitForMode(3, "connected");
+        removeDisksWithUnreportedSale(3, 40, "found/retired");
+
+        hosts.runAsOperator(readRunbook("Close a store").getLast().strip().replace("--store 1", "--store 3")
+                + " --from found/retired/store-3-1 --from found/retired/store-3-2");
+
+        assertThat(getHubs().getItem(SKU).sold()).isEqualTo(expectedSoldCount);
+        assertThat(hosts.runAsOperator("escrow audit --dir chain")).contains("Audit passed");
+    }
+
+    @Test
+    @Order(11)
     void aLostStoreIsRetired() throws IOException {
         ItemDocument before = getHubs().getItem(SKU);
         assertThat(before.held()).isPositive();
@@ -286,7 +326,7 @@ class RunbookTest extends RunbookFixture {
 
     /** The shortest retention is seven days, so only the simulation's clock lets a test delete history. */
     @Test
-    @Order(10)
+    @Order(12)
     void theAuditPassesFromACheckpoint() {
         assertThat(hosts.runAsOperator(
                         CodeBlocks.readSection("docs/archive.md", "Retention").getFirst()))

@@ -20,7 +20,7 @@ public final class Distribution {
         if (home == null) {
             Path directory = createTemporaryDirectory();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> TestChain.deleteDirectory(directory)));
-            Path archive = PROJECT_DIRECTORY.resolve("cli", "target", NAME + ".tar.gz");
+            Path archive = getArchive();
             CommandResult.runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
                     .requireSuccess();
             home = directory.resolve(NAME);
@@ -51,5 +51,9 @@ public final class Distribution {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static Path getArchive() {
+        return PROJECT_DIRECTORY.resolve("cli", "target", NAME + ".tar.gz");
     }
 }

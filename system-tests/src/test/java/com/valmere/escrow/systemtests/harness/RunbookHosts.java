@@ -14,14 +14,17 @@ import java.util.regex.Pattern;
 
 /**
  * Runs the commands of the runbooks without root. Each of their hosts is a loopback address and a directory, which
- * replaces {@code /var/lib/escrow}. {@code host start|stop} replaces {@code systemctl}, {@code escrow} runs in this
- * JVM, the current user owns the files, and the lines that install the program are skipped.
+ * replaces {@code /var/lib/escrow}. A second directory, its system root, holds {@code /opt/escrow} and
+ * {@code /etc/systemd}. {@code host start|stop} replaces {@code systemctl}, {@code escrow} runs in this JVM and starts
+ * nodes from the shared {@link Distribution}, the current user owns the files, and {@code useradd} is skipped.
  */
 public final class RunbookHosts implements AutoCloseable {
+    public static final String OPERATOR_HOST = "operator";
+
     private static final List<String> HOSTS = List.of("hub1", "hub2", "hub3", "s1a", "s1b", "s1c", "s2a", "s2b", "s2c");
     private static final Pattern HOST_NAME = Pattern.compile("\\b(" + String.join("|", HOSTS) + ")\\b");
     private static final Pattern OPERATOR_PATH = Pattern.compile("(?<= )(chain|files|backup|found|\\w+\\.csv)\\b");
-    private static final Pattern NEEDS_ROOT = Pattern.compile("^useradd |/opt/escrow(?!/bin)");
+    private static final Pattern SYSTEM_PATH = Pattern.compile("/opt/escrow|/etc/systemd");
     private static final int PORTS_PER_HOST = 4;
 
     private final Path root;
@@ -48,6 +51,18 @@ public final class RunbookHosts implements AutoCloseable {
 
     public Path getHostDirectory(String host) {
         return root.resolve("hosts", host);
+    }
+
+    public Path getSystemRoot(String host) {
+        return root.resolve("systems", host);
+    }
+
+    /** Runs step 4 of the deployment runbook in a new system root of each of {@code hosts}. */
+    public void installProgram(List<String> hosts) {
+        runOnHosts(
+                hosts,
+                "mkdir -p /etc/systemd/system\n"
+                        + CodeBlocks.readSection("docs/operations.md", "Deploy").get(3));
     }
 
     /** Runs {@code block} on the operator's machine, and returns its standard output. */
@@ -82,10 +97,11 @@ public final class RunbookHosts implements AutoCloseable {
                         .replace(" /backup/", " backup/")
                         .replace("$HOST", host)
                         .replace("/var/lib/escrow", "@directory"),
-                getHostDirectory(host));
+                getHostDirectory(host),
+                getSystemRoot(host));
     }
 
-    /** Kills the nodes of {@code host}, and deletes all its files. */
+    /** Kills the nodes of {@code host}, and deletes its {@code /var/lib/escrow}. */
     public void destroyHost(String host) throws IOException {
         killNodes(host);
         TestChain.deleteDirectory(getHostDirectory(host));
@@ -93,29 +109,32 @@ public final class RunbookHosts implements AutoCloseable {
 
     /** Runs one command on the operator's machine. */
     public CommandResult runCommand(String command) {
-        return runCommand(command, root);
+        return runCommand(command, root, getSystemRoot(OPERATOR_HOST));
     }
 
-    private CommandResult runCommand(String command, Path hostDirectory) {
+    private CommandResult runCommand(String command, Path hostDirectory, Path systemRoot) {
         if (command.contains("systemctl") || command.contains("/opt/escrow/bin")) {
             throw new IllegalArgumentException("runOnHost has no replacement for this command: " + command);
         }
-        if (NEEDS_ROOT.matcher(command).find()) {
+        if (command.startsWith("useradd ")) {
             return new CommandResult(0, "", "");
         }
         String withAddresses =
                 HOST_NAME.matcher(command).replaceAll(name -> "127.0.0." + (2 + HOSTS.indexOf(name.group())));
         String localCommand = OPERATOR_PATH
-                .matcher(withAddresses)
+                .matcher(SYSTEM_PATH.matcher(withAddresses).replaceAll("@system$0"))
                 .replaceAll(Matcher.quoteReplacement(root + "/") + "$1")
-                .replace("@directory", hostDirectory.toString());
+                .replace("@directory", hostDirectory.toString())
+                .replace("@system", systemRoot.toString())
+                .replace("escrow-*.tar.gz", Distribution.getArchive().toString());
         return localCommand.startsWith("escrow ")
                 ? CommandResult.runEscrow(
                         (Object[]) localCommand.substring("escrow ".length()).split(" +"))
                 : CommandResult.runProcess(new ProcessBuilder("bash", "-c", localCommand));
     }
 
-    private void killNodes(String host) throws IOException {
+    /** Sends SIGKILL to the nodes of {@code host}. */
+    public void killNodes(String host) throws IOException {
         DeploymentDirectory directory = new DeploymentDirectory(getHostDirectory(host));
         if (directory.exists()) {
             new NodeProcesses(directory).killNodes(directory.readDeployment().nodes());
