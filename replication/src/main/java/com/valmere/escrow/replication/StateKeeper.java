@@ -4,6 +4,7 @@ import com.valmere.escrow.replication.gate.ForkDetector;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.log.TruncatedEntries;
 import com.valmere.escrow.replication.snapshot.SnapshotDownload;
 import com.valmere.escrow.replication.snapshot.SnapshotServer;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
@@ -253,6 +254,9 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
         writer.runAfterWrite(() -> IoTask.runOrHalt(context.loop(), () -> {
             isDownloading = false;
             if (manifest != null) {
+                if (!log.containsEntry(manifest.getIndex(), manifest.getTerm())) {
+                    TruncatedEntries.saveEntriesAfter(context, log, log.getCommitIndex());
+                }
                 store.commitDownload(manifest);
                 restoreState();
                 owner.handleStateChange();

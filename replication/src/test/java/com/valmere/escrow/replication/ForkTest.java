@@ -3,7 +3,11 @@ package com.valmere.escrow.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.TestGroup.Member;
+import com.valmere.escrow.replication.io.MessageFiles;
 import com.valmere.escrow.replication.log.Lineage;
+import com.valmere.escrow.replication.log.TruncatedEntries;
+import com.valmere.escrow.replication.wire.LogRecord;
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.Seeds;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -15,7 +19,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Commands commit on {@code intact} and {@code reverted} while {@code lagging} is down. Then {@code intact} is cut off,
@@ -69,6 +75,65 @@ class ForkTest {
         assertThat(lagging.readPreservedIds()).isEmpty();
         reverted.host.crash();
         group.commitCommands(1);
+    }
+
+    /** The power fails before the next heartbeat, and long before an idle node records its commit index. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void preservesTheOnlyCommitOfABranchThatEndsInAPowerLoss(boolean isIntactLeader, boolean isDisconnectVisible)
+            throws IOException {
+        startGroup(1);
+        group.allowForks();
+        if (!isIntactLeader) {
+            Member leader = intact;
+            intact = reverted;
+            reverted = leader;
+        }
+        SimulatedDisk machineSnapshot = reverted.getDisk().copyBlockDevice();
+        if (isDisconnectVisible) {
+            lagging.host.crash();
+        } else {
+            lagging.host.losePower();
+        }
+        group.commitCommands(1);
+        oldBranchIds = List.copyOf(group.acknowledgedIds);
+        group.simulator.runFor(5 + (isDisconnectVisible ? 0 : RaftSettings.STORE.slowResponseMs()));
+        intact.host.losePower();
+        reverted.host.losePower();
+        reverted.host.replaceDisk(machineSnapshot);
+        reverted.start();
+        lagging.start();
+        group.commitCommands(1);
+
+        intact.start();
+        group.awaitConvergence();
+
+        assertThat(intact.readPreservedIds()).isEqualTo(oldBranchIds);
+    }
+
+    /** With the larger {@code newCommandCount}, a snapshot replaces the entry. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5 * SNAPSHOT_INTERVAL})
+    void savesAnEntryThatAnElectionTruncatesWithoutReportingAFork(int newCommandCount) throws IOException {
+        startGroup(1);
+        group.simulator.getNetwork().isolate(intact.getId()::equals);
+        group.submitCommand(intact, TestGroup.COMMAND_SIZE_BYTES);
+        group.simulator.runFor(50);
+        intact.host.losePower();
+        group.commitCommands(newCommandCount);
+
+        group.simulator.getNetwork().healAll();
+        intact.start();
+        group.awaitConvergence();
+
+        assertThat(intact.readPreservedIds()).isEmpty();
+        assertThat(intact.stateMachine.ids).isEqualTo(group.acknowledgedIds);
+        Disk directory = intact.getDisk().openDirectory(TruncatedEntries.DIRECTORY);
+        assertThat(directory.listFiles()).hasSize(1);
+        LogRecord record =
+                MessageFiles.readMessage(directory, directory.listFiles().getFirst(), LogRecord.parser());
+        assertThat(record.getEntries(0).getCommandsList())
+                .containsExactly(JournalStateMachine.createCommand(4, TestGroup.COMMAND_SIZE_BYTES));
     }
 
     @Test

@@ -22,9 +22,6 @@ final class Disasters {
 
     private static final long MAX_DOWNTIME_MS = 2_000;
 
-    /** Until a peer has recorded a commit, its entry looks unacknowledged, and a fork overwrites it: see docs/replication.md. */
-    private static final long COMMIT_RECORDING_DELAY_MS = 300;
-
     private enum Kind {
         RESTORE_HUBS,
         LOSE_TWO_SHARD_DISKS,
@@ -154,7 +151,7 @@ final class Disasters {
         chain.trace("lose all disks of store " + store);
         ApiClient.getStoreNodes(store).forEach(disks::wipeDisk);
         damage.lostStores.add(store);
-        recordStoreLoss(store, 0);
+        recordStoreLoss(store);
     }
 
     /** Restores either snapshots of the block devices, which no node can notice, or trusted copies of the files. */
@@ -176,7 +173,7 @@ final class Disasters {
     private void rollBackNode(NodeId node, Backup backup) {
         chain.trace("roll back " + node);
         disks.restoreBackup(node, backup, SimulatedDisk::copyBlockDevice);
-        recordStoreLoss(node.group(), COMMIT_RECORDING_DELAY_MS);
+        recordStoreLoss(node.group());
         restartNodes(List.of(node));
     }
 
@@ -203,10 +200,10 @@ final class Disasters {
 
     private void restartAfterLoss(List<NodeId> nodes) {
         if (nodes.getFirst().role() == NodeId.Role.STORE) {
-            recordStoreLoss(nodes.getFirst().group(), 0);
+            recordStoreLoss(nodes.getFirst().group());
         } else {
             damage.areHubsRestored = true;
-            IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(store -> disks.recordDiskLoss(store, 0));
+            IntStream.rangeClosed(1, chain.plan.storeCount()).forEach(disks::recordDiskLoss);
         }
         restartNodes(nodes);
     }
@@ -218,10 +215,10 @@ final class Disasters {
         nodes.forEach(chain.cluster::startNodeIfStopped);
     }
 
-    private void recordStoreLoss(int store, long minRaftEntryAgeMs) {
+    private void recordStoreLoss(int store) {
         damage.affectedStores.add(store);
         model.recordRewind(store);
-        disks.recordDiskLoss(store, minRaftEntryAgeMs);
+        disks.recordDiskLoss(store);
     }
 
     private Map<NodeId, Backup> drawBackup() {

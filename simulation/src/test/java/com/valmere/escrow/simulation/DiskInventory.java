@@ -92,7 +92,7 @@ final class DiskInventory {
     List<TillOperation> listUnarchived(List<TillOperation> operations) {
         readArchives();
         Predicate<TillOperation> isLogged = searchLogs(
-                chain.listOpenStores().stream().flatMap(this::streamNodeDisks).toList(), 0);
+                chain.listOpenStores().stream().flatMap(this::streamNodeDisks).toList());
         return operations.stream()
                 .filter(operation -> isLogged.test(operation) && !isArchived(operation))
                 .toList();
@@ -117,17 +117,13 @@ final class DiskInventory {
         archivedIdsByNode.get(node).clear();
     }
 
-    /**
-     * Tells the model which operations of {@code store} are still on a disk.
-     *
-     * @param minRaftEntryAgeMs how long ago an operation must have been answered for its Raft entry alone to count
-     */
-    void recordDiskLoss(int store, long minRaftEntryAgeMs) {
+    /** Tells the model which operations of {@code store} are still on a disk. */
+    void recordDiskLoss(int store) {
         // Delivers the answers that the destroyed nodes had already sent.
         chain.simulator.runFor(0);
         List<SimulatedDisk> disks = Stream.concat(streamNodeDisks(store), getDetachedDisks(store).stream())
                 .toList();
-        model.recordDiskLoss(store, searchLogs(disks, minRaftEntryAgeMs).or(this::isArchived));
+        model.recordDiskLoss(store, searchLogs(disks).or(this::isArchived));
         // No node could recognize the repetition of a lost operation, so its till gives that up.
         model.getOperations().stream()
                 .filter(operation -> operation.hasOutcome() && model.wasLost(operation))
@@ -138,15 +134,14 @@ final class DiskInventory {
      * Returns a test of whether {@code disks} certainly hold an operation's acceptance. A reference also occurs in the event of a
      * refusal, and in the Raft entry of a repeated request that had no effect.
      */
-    private Predicate<TillOperation> searchLogs(List<SimulatedDisk> disks, long minRaftEntryAgeMs) {
+    private Predicate<TillOperation> searchLogs(List<SimulatedDisk> disks) {
         Set<String> eventIds = searchFiles(disks, EVENT_LOG_PATH);
         Set<String> entryIds = searchFiles(disks, RAFT_LOG_PATH);
-        long lastAnswerTimeMs = chain.simulator.getTimeMs() - minRaftEntryAgeMs;
         return operation -> !model.wasRefused(operation)
                 && (eventIds.contains(operation.getId())
                         || (entryIds.contains(operation.getId())
                                 && !model.wasRepeated(operation)
-                                && model.wasAnsweredBy(operation, lastAnswerTimeMs)));
+                                && model.wasAnsweredBy(operation, chain.simulator.getTimeMs())));
     }
 
     private boolean isArchived(TillOperation operation) {

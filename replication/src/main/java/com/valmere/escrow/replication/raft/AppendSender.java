@@ -138,6 +138,24 @@ final class AppendSender {
         sendHeartbeat(getFollower(recipient));
     }
 
+    /** Returns whether this node leads, and a follower has not acknowledged a committed entry. */
+    boolean hasLaggingFollower() {
+        return !followers.isEmpty() && (isLagging(followers.getFirst()) || isLagging(followers.getLast()));
+    }
+
+    boolean areFollowersResponsive() {
+        return isResponsive(followers.getFirst()) && isResponsive(followers.getLast());
+    }
+
+    /** Asks each follower that holds every committed entry to make the commit index durable. */
+    void requestCommitFlush() {
+        for (Follower follower : followers) {
+            if (!isLagging(follower)) {
+                sendHeartbeat(follower, Append.newBuilder().setIsCommitFlushDue(true));
+            }
+        }
+    }
+
     /**
      * Returns the highest index that a follower may have been told to commit. The leader and one follower are a quorum, so
      * an entry of this term that the leader has synced is committed once the follower has synced it too. The follower
@@ -241,10 +259,11 @@ final class AppendSender {
     }
 
     private void sendHeartbeat(Follower follower) {
-        sendRequest(
-                follower,
-                follower.window.getSentIndex(),
-                Append.newBuilder().setFlowSequence(follower.window.trackHeartbeat()));
+        sendHeartbeat(follower, Append.newBuilder());
+    }
+
+    private void sendHeartbeat(Follower follower, Append.Builder append) {
+        sendRequest(follower, follower.window.getSentIndex(), append.setFlowSequence(follower.window.trackHeartbeat()));
     }
 
     private void sendRequest(Follower follower, long previousIndex, Append.Builder append) {
@@ -316,6 +335,10 @@ final class AppendSender {
     /** Allows a heartbeat a little early, so that both followers' heartbeats share a wake-up. */
     private boolean isHeartbeatDue(Follower follower) {
         return loop.getMonotonicTimeMs() + settings.heartbeatIntervalMs() / 8 >= follower.nextHeartbeatTimeMs;
+    }
+
+    private boolean isLagging(Follower follower) {
+        return follower.state.matchIndex() < log.getCommitIndex();
     }
 
     private boolean isResponsive(Follower follower) {

@@ -82,6 +82,7 @@ public final class Consensus {
     private final RaftNodeImpl node;
     private final AppendSender appendSender;
     private final LeaderFlusher leaderFlusher;
+    private final CommitRecorder commitRecorder;
     private final FailureDetector failureDetector;
     private long leaderCommitIndex;
     private boolean isNewRangeDue;
@@ -120,6 +121,7 @@ public final class Consensus {
         appendSender = new AppendSender(
                 context.loop(), settings, log, node, executor, this::sendEnvelope, this::checkLeaderDelay);
         leaderFlusher = new LeaderFlusher(context.loop(), settings, log, logAdapter, node, executor);
+        commitRecorder = new CommitRecorder(context, settings, log, executor, appendSender);
         failureDetector = new FailureDetector(context.id(), context.loop(), settings, executor, this::startCampaign);
     }
 
@@ -247,10 +249,11 @@ public final class Consensus {
         if (isLeaderSuspected) {
             clock.skipLeaderTimeout();
         }
-        if (envelope.hasAppend()
-                && envelope.getTerm() >= log.getTerm()
-                && !failureDetector.admitAppend(sender, envelope)) {
-            return;
+        if (envelope.hasAppend() && envelope.getTerm() >= log.getTerm()) {
+            if (!failureDetector.admitAppend(sender, envelope)) {
+                return;
+            }
+            commitRecorder.handleAppend(envelope.getAppend());
         }
         node.handle(message);
         if (envelope.hasPreVoteGranted() && envelope.getTerm() > log.getTerm() + 1 && getLeader() == null) {
@@ -304,6 +307,7 @@ public final class Consensus {
         long startTimeMs = context.loop().getMonotonicTimeMs();
         owner.handleProgress();
         failureDetector.recordApplyTime(context.loop().getMonotonicTimeMs() - startTimeMs);
+        commitRecorder.updateTimer();
     }
 
     private void checkLeaderDelay(long delayMs) {

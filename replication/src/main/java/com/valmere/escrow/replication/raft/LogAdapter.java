@@ -2,6 +2,7 @@ package com.valmere.escrow.replication.raft;
 
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.log.RecordWrite;
+import com.valmere.escrow.replication.log.TruncatedEntries;
 import com.valmere.escrow.replication.wire.Entry;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -126,7 +127,13 @@ final class LogAdapter implements RaftStore {
     }
 
     @Override
-    public void truncateLogEntriesFrom(long index) {
+    public void truncateLogEntriesFrom(long index) throws IOException {
+        try {
+            TruncatedEntries.saveEntriesAfter(context, log, index - 1);
+        } catch (IOException e) {
+            haltOnWriteFailure(e);
+            throw e;
+        }
         log.truncateAfter(index - 1);
     }
 
