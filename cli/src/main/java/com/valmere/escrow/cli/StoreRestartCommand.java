@@ -51,7 +51,7 @@ abstract class StoreRestartCommand extends BaseCommand {
     final void execute() throws IOException {
         try (DeploymentClient client = directory.openClient();
                 StoppedDirectories stopped =
-                        new StoppedDirectories(client.getDeployment().settings().shardCount())) {
+                        new StoppedDirectories(client.getDeployment().settings().shardCount(), getOutput()::println)) {
             Collection<Integer> openStores = client.getDeployment().getStores();
             Set<Integer> stores = new TreeSet<>(selection == null ? openStores : selection.stores());
             if (!openStores.containsAll(stores)) {

@@ -55,7 +55,7 @@ abstract class ChainFixture {
                 3,
                 3,
                 context -> new RaftReplicaFactory(
-                        context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : RaftSettings.STORE));
+                        context, context.id().role() == NodeId.Role.HUB ? RaftSettings.SHARD : getStoreRaftSettings()));
         cluster.startNewNodes(cluster.getNodeIds());
         for (String sku : List.of("apple", "bread", "cheese")) {
             callHub(
@@ -68,6 +68,10 @@ abstract class ChainFixture {
                 "/v1/imports/accounts",
                 Map.of("rows", List.of(Map.of("account", ACCOUNT, "points", 1_000, "home_store", 1))));
         simulator.runFor(5_000);
+    }
+
+    RaftSettings getStoreRaftSettings() {
+        return RaftSettings.STORE;
     }
 
     long getDeduplicationWindowMs() {

@@ -5,9 +5,11 @@ import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.log.LogSettings;
+import com.valmere.escrow.store.salvage.DamagedDirectory;
 import com.valmere.escrow.store.salvage.SurvivingLog;
 import com.valmere.escrow.transport.LocalDisk;
 import java.io.Closeable;
@@ -19,15 +21,19 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads store data directories that no node runs from. A replay writes, so it works on temporary copies. */
 public final class StoppedDirectories implements Closeable {
     private final int shardCount;
+    private final Consumer<String> damageListener;
     private final Path temporaryDirectory = Files.createTempDirectory("escrow-salvage-");
     private final List<StoppedLog> logs = new ArrayList<>();
 
-    public StoppedDirectories(int shardCount) throws IOException {
+    /** @param damageListener gets a sentence for each damaged file or directory */
+    public StoppedDirectories(int shardCount, Consumer<String> damageListener) throws IOException {
+        this.damageListener = damageListener;
         this.shardCount = shardCount;
     }
 
@@ -44,6 +50,9 @@ public final class StoppedDirectories implements Closeable {
         Path copy = copyDirectory(dataDirectory.toRealPath());
         Disk disk = LocalDisk.open(copy);
         NodeId owner = DiskSeals.findOwner(disk);
+        if (owner == null && DiskSeals.isFormatted(disk)) {
+            owner = parseOwner(dataDirectory);
+        }
         if (owner == null || owner.role() != NodeId.Role.STORE) {
             throw new IOException(dataDirectory + " is not the data directory of a store node");
         }
@@ -56,13 +65,31 @@ public final class StoppedDirectories implements Closeable {
         addLog(dataDirectory, copy, owner.group());
     }
 
+    private static NodeId parseOwner(Path dataDirectory) throws IOException {
+        try {
+            return NodeId.parse(String.valueOf(dataDirectory.getFileName()).split("\\.", -1)[0]);
+        } catch (IllegalArgumentException e) {
+            throw new IOException(
+                    dataDirectory + " has a damaged raft-seal. Pass a link to it that is named after its node, such as "
+                            + NodeId.ofStore(1, 1),
+                    e);
+        }
+    }
+
     private void addLog(Path source, Path copy, int store) throws IOException {
         try {
             List<Disk> quarantinedLogs = quarantineDamagedLogs(copy);
-            logs.add(new StoppedLog(
-                    source + (quarantinedLogs.isEmpty() ? "" : ", which has a damaged log"),
-                    SurvivingLog.replayDirectory(
-                            LocalDisk.open(copy), quarantinedLogs, store, shardCount, LogSettings.DEFAULT)));
+            String name = source + (quarantinedLogs.isEmpty() ? "" : ", which has a damaged log");
+            Disk disk = LocalDisk.open(copy);
+            if (new SnapshotStore(disk).verifySnapshot()) {
+                logs.add(new StoppedLog(
+                        name,
+                        SurvivingLog.replayDirectory(disk, quarantinedLogs, store, shardCount, LogSettings.DEFAULT)));
+            } else {
+                DamagedDirectory damaged = DamagedDirectory.readDirectory(disk, quarantinedLogs, store, shardCount);
+                damageListener.accept(source + " has " + damaged.description() + ".");
+                logs.add(new StoppedLog(name, damaged.log()));
+            }
         } catch (IOException e) {
             throw new IOException("cannot read " + source + ": " + e.getMessage(), e);
         }
@@ -93,7 +120,10 @@ public final class StoppedDirectories implements Closeable {
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
                 Path target = copy.resolve(source.relativize(file));
                 Files.createDirectories(target.getParent());
-                Files.copy(file, target);
+                long unreadableBytes = BlockCopier.copyFile(file, target);
+                if (unreadableBytes > 0) {
+                    damageListener.accept(file + " has " + unreadableBytes + " unreadable bytes.");
+                }
                 return FileVisitResult.CONTINUE;
             }
 

@@ -58,8 +58,16 @@ final class OpenSnapshot implements Closeable {
     }
 
     void verifyStateFiles() throws IOException {
+        verifyFilesFrom(1);
+    }
+
+    void verifyAllFiles() throws IOException {
+        verifyFilesFrom(0);
+    }
+
+    private void verifyFilesFrom(int firstFileIndex) throws IOException {
         ByteBuffer block = ByteBuffer.allocate(Blocks.SIZE_BYTES);
-        for (int fileIndex = 1; fileIndex < files.size(); fileIndex++) {
+        for (int fileIndex = firstFileIndex; fileIndex < files.size(); fileIndex++) {
             SnapshotFile description = getDescription(fileIndex);
             for (int blockIndex = 0; blockIndex < description.getBlockChecksumsCount(); blockIndex++) {
                 Blocks.readBlock(getFile(fileIndex), description, blockIndex, block);

@@ -98,6 +98,27 @@ public final class SnapshotStore {
         });
     }
 
+    /** Loads the manifest, and returns whether it and every block that it describes pass their checksums. Blocking. */
+    public boolean verifySnapshot() throws IOException {
+        try {
+            if (loadManifest().getIndex() > 0) {
+                try (OpenSnapshot snapshot = openSnapshot()) {
+                    snapshot.verifyAllFiles();
+                }
+            }
+            return true;
+        } catch (CorruptStateException _) {
+            return false;
+        }
+    }
+
+    /** Reverses {@link #quarantineStateFiles}, for a directory that no peer will repair. */
+    public void restoreQuarantinedFiles() throws IOException {
+        Directories.deleteEmptyFiles(stateDirectory);
+        Directories.deleteFiles(quarantineDirectory, stateDirectory::exists);
+        Directories.moveFiles(quarantineDirectory, stateDirectory);
+    }
+
     /**
      * Moves damaged state files out of the state machine's reach. A download copies their intact blocks to new files,
      * because a write need not repair an unreadable sector.

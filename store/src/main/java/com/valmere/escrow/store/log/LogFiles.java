@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** The directory of the event log: file names, file headers and the handling of corruption. Thread-safe. */
 public final class LogFiles {
     static final int HEADER_SIZE_BYTES = 2 * Integer.BYTES;
+    static final String LOG_SUFFIX = ".log";
 
     private static final int MAGIC = 0x56455654;
     private static final int FORMAT_VERSION = 1;
@@ -34,7 +35,7 @@ public final class LogFiles {
     }
 
     static String getLogName(long startPosition) {
-        return formatPosition(startPosition) + ".log";
+        return formatPosition(startPosition) + LOG_SUFFIX;
     }
 
     static String getIndexName(long startPosition) {

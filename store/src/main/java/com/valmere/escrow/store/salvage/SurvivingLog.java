@@ -25,6 +25,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,22 +45,40 @@ public final class SurvivingLog {
 
     private final int store;
     private final LogReader reader;
-    private final Catalog catalog;
-    private final int[] itemCountByShard;
+    private final LongFunction<Optional<String>> skuOfKey;
     private final Divergence divergence;
     private final long confirmedPosition;
 
     /** Call it on the thread that owns {@code state}. */
     SurvivingLog(int store, StoreState state) {
+        this(
+                store,
+                state.getLog().createSalvageReader(),
+                captureSkus(state),
+                state.getDivergence(),
+                Math.max(state.getArchivedPosition(), state.getSeed().getPosition()));
+    }
+
+    private SurvivingLog(
+            int store,
+            LogReader reader,
+            LongFunction<Optional<String>> skuOfKey,
+            Divergence divergence,
+            long confirmedPosition) {
         this.store = store;
-        this.reader = state.getLog().createSalvageReader();
-        this.catalog = state.getCatalog();
-        this.itemCountByShard = IntStream.rangeClosed(1, state.getShardCount())
-                .map(catalog::getItemCount)
-                .toArray();
-        this.divergence = state.getDivergence();
-        this.confirmedPosition =
-                Math.max(state.getArchivedPosition(), state.getSeed().getPosition());
+        this.reader = reader;
+        this.skuOfKey = skuOfKey;
+        this.divergence = divergence;
+        this.confirmedPosition = confirmedPosition;
+    }
+
+    /** Returns a log whose state is lost. Its pages name no skus, so the hubs cannot verify their item keys. */
+    static SurvivingLog ofEvents(int store, LogReader reader) {
+        return new SurvivingLog(store, reader, _ -> Optional.empty(), Divergence.getDefaultInstance(), 0);
+    }
+
+    SurvivingLog withReader(LogReader newReader) {
+        return new SurvivingLog(store, newReader, skuOfKey, divergence, confirmedPosition);
     }
 
     /**
@@ -114,9 +134,9 @@ public final class SurvivingLog {
         LogPage.Builder page = LogPage.newBuilder()
                 .setBlock(encoder.finish(lastPosition).getBytes())
                 .addAllStamps(readStamps(stampPositions));
-        itemKeys.longStream()
-                .filter(this::hasItem)
-                .forEach(key -> page.addItemKeys(key).addSkus(catalog.getSku(key)));
+        for (long key : itemKeys) {
+            skuOfKey.apply(key).ifPresent(sku -> page.addItemKeys(key).addSkus(sku));
+        }
         if (divergence.getLastPosition() > 0 && lastPosition == reader.getEndPosition()) {
             page.setDivergence(divergence);
         }
@@ -154,13 +174,18 @@ public final class SurvivingLog {
     }
 
     String getSku(long itemKey) {
-        return catalog.getSku(itemKey);
+        return skuOfKey.apply(itemKey).orElseThrow();
     }
 
     /** A store that has just restarted has its earlier records, but no catalog yet. */
-    private boolean hasItem(long key) {
-        return Keys.getItemIndex(key, itemCountByShard.length)
-                < itemCountByShard[Keys.getShard(key, itemCountByShard.length) - 1];
+    private static LongFunction<Optional<String>> captureSkus(StoreState state) {
+        Catalog catalog = state.getCatalog();
+        int shardCount = state.getShardCount();
+        int[] itemCountByShard =
+                IntStream.rangeClosed(1, shardCount).map(catalog::getItemCount).toArray();
+        return key -> Keys.getItemIndex(key, shardCount) < itemCountByShard[Keys.getShard(key, shardCount) - 1]
+                ? Optional.of(catalog.getSku(key))
+                : Optional.empty();
     }
 
     private long findLastOperationPosition(long lastPosition) throws IOException {
