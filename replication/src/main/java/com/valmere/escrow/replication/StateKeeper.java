@@ -255,7 +255,7 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
             isDownloading = false;
             if (manifest != null) {
                 if (!log.containsEntry(manifest.getIndex(), manifest.getTerm())) {
-                    TruncatedEntries.saveEntriesAfter(context, log, log.getCommitIndex());
+                    new TruncatedEntries(context).saveEntriesAfter(log, log.getCommitIndex());
                 }
                 store.commitDownload(manifest);
                 restoreState();

@@ -70,7 +70,7 @@ final class DisasterTills {
         model.recordRequest(operation);
         chain.client.send(Request.ofOperation(operation), answer -> {
             boolean wasAccepted = operation.isAccepted();
-            model.recordOutcome(operation, answer.status(), answer.body(), chain.simulator.getTimeMs());
+            model.recordOutcome(operation, answer.status(), answer.body());
             if (operation.isAccepted() && !wasAccepted) {
                 generator.recordAccepted(operation);
             }

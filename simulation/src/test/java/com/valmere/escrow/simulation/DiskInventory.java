@@ -141,7 +141,7 @@ final class DiskInventory {
                 && (eventIds.contains(operation.getId())
                         || (entryIds.contains(operation.getId())
                                 && !model.wasRepeated(operation)
-                                && model.wasAnsweredBy(operation, chain.simulator.getTimeMs())));
+                                && model.wasAnswered(operation)));
     }
 
     private boolean isArchived(TillOperation operation) {

@@ -24,7 +24,7 @@ public final class SurvivalModel implements RunObserver {
     /** The acknowledged operations that a disk still holds. */
     private final Set<TillOperation> survivors = new LinkedHashSet<>();
 
-    private final Map<TillOperation, Long> answerTimesMs = new HashMap<>();
+    private final Set<TillOperation> answeredOperations = new HashSet<>();
     private final Set<TillOperation> repeatedOperations = new HashSet<>();
 
     /**
@@ -61,8 +61,8 @@ public final class SurvivalModel implements RunObserver {
         }
     }
 
-    public void recordOutcome(TillOperation operation, int status, JsonNode response, long timeMs) {
-        answerTimesMs.put(operation, timeMs);
+    public void recordOutcome(TillOperation operation, int status, JsonNode response) {
+        answeredOperations.add(operation);
         P1.check(status / 100 == 2 || status == 409 || status == 410, "%s got %d %s", operation, status, response);
         if (status == 410) {
             return;
@@ -90,8 +90,8 @@ public final class SurvivalModel implements RunObserver {
         return repeatedOperations.contains(operation);
     }
 
-    public boolean wasAnsweredBy(TillOperation operation, long timeMs) {
-        return answerTimesMs.getOrDefault(operation, Long.MAX_VALUE) <= timeMs;
+    public boolean wasAnswered(TillOperation operation) {
+        return answeredOperations.contains(operation);
     }
 
     public boolean wasRefused(TillOperation operation) {

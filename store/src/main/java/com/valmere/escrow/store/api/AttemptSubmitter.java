@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 record AttemptSubmitter(StoreState state, Committer committer, HubLink link, AllowanceDirectory directory) {
     CompletableFuture<Result> submitAttempt(Attempt attempt) {
         link.expireLeases();
-        return committer.submitCommand(StoreCommand.newBuilder().setAttempt(addAllowance(attempt)));
+        return committer.submitCommand(StoreCommand.newBuilder()
+                .setSeedPosition(state.getSeed().getPosition())
+                .setAttempt(addAllowance(attempt)));
     }
 
     private Attempt addAllowance(Attempt attempt) {

@@ -7,6 +7,7 @@ import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.store.link.Leases;
+import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreStateMachine;
 import com.valmere.escrow.store.wire.Attempt;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class StoreApi {
         this.stateMachine = stateMachine;
         this.context = context;
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
+        new TruncatedRequests(context, replica, stateMachine, this::dispatchAttempt).start();
     }
 
     public void registerRoutes(Routes routes) {
@@ -82,6 +84,15 @@ public final class StoreApi {
 
     public void sendLeaseNotices() {
         dispatcher.sendLeaseNotices();
+    }
+
+    private CompletableFuture<HttpResponse> dispatchAttempt(Attempt attempt) {
+        OperationType type = RequestCodec.getType(attempt.getRequest());
+        Endpoint endpoint = endpoints.stream()
+                .filter(candidate -> candidate.writeType() == type)
+                .findFirst()
+                .orElseThrow();
+        return dispatcher.dispatchCall(new Endpoint.Call(endpoint, List.of(), new byte[0], attempt, context.id()));
     }
 
     private static List<Endpoint> createEndpoints() {

@@ -229,7 +229,7 @@ public final class RequestCodec {
                 .setUnitPrices(Column.encodeColumn(lines, line -> CodedOutputStream.encodeZigZag64(line.unitPrice())));
     }
 
-    private static List<Line> decodeLines(EncodedRequest encoded) {
+    public static List<Line> decodeLines(EncodedRequest encoded) {
 
         Column keys = new Column(encoded.getItemKeys());
         Column quantities = new Column(encoded.getQuantities());

@@ -1,0 +1,117 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.replication.log.TruncatedEntries;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node returns with a sale in its Raft log that its group lacks, and whose commit it has not recorded. */
+class TruncatedRequestsTest extends SalvageFixture {
+    private SimulatedHost leader;
+    private List<SimulatedHost> followers;
+
+    @BeforeEach
+    void findLeader() {
+        NodeId leaderId = STORE_NODES.stream()
+                .filter(node -> !simulator
+                        .await(simulator.getHost(node).sendGet("/v1/status"))
+                        .headers()
+                        .containsKey("Forwarded-To"))
+                .findFirst()
+                .orElseThrow();
+        leader = simulator.getHost(leaderId);
+        followers = STORE_NODES.stream()
+                .filter(node -> !node.equals(leaderId))
+                .map(simulator::getHost)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSaleSurvivesAPowerLossAtItsAcknowledgementAndARollbackOfThePeer(boolean isIntactLeader) {
+        SimulatedHost intact = isIntactLeader ? leader : followers.getFirst();
+        SimulatedHost reverted = isIntactLeader ? followers.getFirst() : leader;
+        SimulatedHost lagging = followers.getLast();
+        SimulatedDisk machineSnapshot = reverted.getDisk().copyBlockDevice();
+        lagging.losePower();
+        client.await(createSale(List.of(leader.getId()), ++lastSequence, 1));
+        intact.losePower();
+        reverted.losePower();
+        STORE_NODES.forEach(simulator.getNetwork()::resetConnections);
+        reverted.replaceDisk(machineSnapshot);
+        cluster.startNode(reverted.getId());
+        cluster.startNode(lagging.getId());
+        sellItems(1, 10);
+
+        cluster.startNode(intact.getId());
+
+        assertRecovered(11);
+        assertThat(listTruncatedFiles(intact)).isEmpty();
+    }
+
+    @Test
+    void aSaleThatItsTillHasRetriedCountsOnce() {
+        client.await(appendSaleWithoutCommit());
+
+        restartLeader();
+
+        assertRecovered(1);
+        assertThat(listTruncatedFiles(leader)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVoidedSaleIsNotApplied(boolean isRefusedToTill) {
+        Request sale = appendSaleWithoutCommit();
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1)));
+        if (isRefusedToTill) {
+            assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
+        }
+
+        restartLeader();
+
+        assertBalances(0);
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
+        assertThat(listTruncatedFiles(leader)).singleElement().asString().endsWith(".unapplied");
+    }
+
+    /** Stops the leader, and returns the till's retry. */
+    private Request appendSaleWithoutCommit() {
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
+        Request sale = createSale(STORE_NODES, ++lastSequence, 1);
+        leader.sendPost(sale.target(), Json.MAPPER.writeValueAsString(sale.body()));
+        simulator.runFor(50);
+        leader.losePower();
+        simulator.getNetwork().resetConnections(leader.getId());
+        cut.heal();
+        return sale;
+    }
+
+    private void restartLeader() {
+        cluster.startNode(leader.getId());
+        simulator.runUntil(() -> !listTruncatedFiles(leader).isEmpty());
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private static Request createSale(List<NodeId> nodes, int sequence, long quantity) {
+        return Request.ofWrite(
+                nodes, "POST", "/v1/sales", Map.of("till", "t", "sequence", sequence, "lines", createLines(quantity)));
+    }
+
+    private static List<String> listTruncatedFiles(SimulatedHost host) {
+        return host.getDisk().listAllPaths().stream()
+                .filter(path -> path.startsWith(TruncatedEntries.DIRECTORY))
+                .toList();
+    }
+}
