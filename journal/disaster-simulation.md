@@ -33,6 +33,7 @@ About 6,800 seeds ran, on successive commits. Nearly every bug needed two disast
 | Sales were in the history but not in the balance: an old copy had reported only releases at their positions, so they were taken as merged. | 1 | A log with operations that the archive lacks at those positions does not continue the history. |
 | The audit failed for ever: a shard and the archive had different branches, both logs were lost, and that was no gap. | 1 | It is a gap. |
 | A charge on a disk that was found after the resync was paid again. | 1 | A salvaged charge from before a restore counts as possibly sent. |
+| A fork overwrote a sale that was acknowledged less than 200 ms before the intact peer crashed, and the audit passed. | 3 | [The commit is recorded at once, and truncated requests are retried](truncated-entries.md). |
 | With a ledger newer than the archive, the salvage skipped 254 operations as settled. | 1 | It skips only to an operation that the archive has. |
 | In the same state, sales that an earlier rebuild had merged from the archive counted twice. | 1 | The correction covers them too. |
 
@@ -50,7 +51,6 @@ About 6,800 seeds ran, on successive commits. Nearly every bug needed two disast
 | Defect | Seeds |
 |---|---|
 | Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. The audit fails, and a test covers the manual repair. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
-| A fork overwrites a sale that was acknowledged less than 200 ms before the intact peer crashed, if it is its branch's first commit, and the audit passes. A follower that never learned of the commit cannot tell it from an abandoned entry. Recording a range's first commit at once would narrow the window, for one fsync on the loop a range; not tried. | 3 of 2,300 |
 | By reading: if the archive is older than the ledger, operations that an earlier *salvage* appended count twice when they are salvaged again. | 0 |
 | Hubs 1 and 2 were restored from backups on either side of an earlier restore and salvage, and the history then listed a count twice, at its own position and at its salvaged one. Probably the first defect: the two archives were joined. | 30019 at 9cbb6b8 |
 | After a restore of the hubs, a fork of one store and a rollback of another, an item's balance was 9 below its history. Not diagnosed. | 30387 at 9cbb6b8 |

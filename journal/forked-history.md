@@ -22,7 +22,7 @@ resumes from a snapshot of its memory. It misses the at most four entries that s
 The commit index was only written with the next record, so A took its last acknowledged sale for an abandoned entry: 8 of the 72
 forks failed. A node now writes the index after 200 ms without a record. That costs an fsync for each isolated commit, after
 the answer. Recovering every truncated entry was rejected: in an ordinary failover those were never acknowledged, and the
-till's retry may have been refused.
+till's retry may have been refused. The 200 ms [lost sales](truncated-entries.md).
 
 ## Which branch continues
 
@@ -48,5 +48,5 @@ up. Two empty nodes use the same state to refill from a promoted disk.
 
 ## Not done
 
-A damaged log cannot be compared with the group's, so it is kept in `raft-log-corrupt/`, where it used to be deleted. Nothing
-reads its intact frames.
+A damaged log cannot be compared with the group's, so it is kept in `raft-log-corrupt/`, where it used to be deleted. Only
+`--from` reads its intact frames.

@@ -55,6 +55,13 @@ A rebuilt store forgot a void that had overtaken its sale. Raising the till's ex
 field, but one mistyped sequence would then disable that till's name. The seed lists the identities instead. Block headers
 do not count such voids, so the hub decodes the last day of history for each restart. That cost is not measured.
 
+## Damaged disks
+
+One unreadable sector or a damaged snapshot made `--from` reject the whole disk. Unreadable pages now become zeros, and each event
+has its own checksum and position, so the intact ones form a log without the snapshot. They are copied before the replay is tried,
+because a restore truncates the files to the snapshot before it finds the damage. Taking the Raft log's remaining requests as
+accepted was rejected: some of them were refused.
+
 ## Measured
 
 One run on a busy 32-core machine, with one store and two shards: an old copy with 100,000 ten-line sales took 8.5 s to

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.log.TruncatedEntries;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -11,6 +12,7 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,7 @@ class TruncatedRequestsTest extends SalvageFixture {
         SimulatedHost lagging = followers.getLast();
         SimulatedDisk machineSnapshot = reverted.getDisk().copyBlockDevice();
         lagging.losePower();
-        client.await(createSale(List.of(leader.getId()), ++lastSequence, 1));
+        assertThat(simulator.await(sendToLeader(createSale(1))).status()).isEqualTo(201);
         intact.losePower();
         reverted.losePower();
         STORE_NODES.forEach(simulator.getNetwork()::resetConnections);
@@ -89,8 +91,8 @@ class TruncatedRequestsTest extends SalvageFixture {
     /** Stops the leader, and returns the till's retry. */
     private Request appendSaleWithoutCommit() {
         SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
-        Request sale = createSale(STORE_NODES, ++lastSequence, 1);
-        leader.sendPost(sale.target(), Json.MAPPER.writeValueAsString(sale.body()));
+        Request sale = createSale(1);
+        sendToLeader(sale);
         simulator.runFor(50);
         leader.losePower();
         simulator.getNetwork().resetConnections(leader.getId());
@@ -104,9 +106,8 @@ class TruncatedRequestsTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
     }
 
-    private static Request createSale(List<NodeId> nodes, int sequence, long quantity) {
-        return Request.ofWrite(
-                nodes, "POST", "/v1/sales", Map.of("till", "t", "sequence", sequence, "lines", createLines(quantity)));
+    private CompletableFuture<HttpResponse> sendToLeader(Request request) {
+        return leader.sendPost(request.target(), Json.MAPPER.writeValueAsString(request.body()));
     }
 
     private static List<String> listTruncatedFiles(SimulatedHost host) {
