@@ -48,7 +48,10 @@ public final class PreservedDirectories {
         parent.delete(name + COMPLETE_SUFFIX);
         parent.syncDirectory();
         for (String subdirectory : SUBDIRECTORIES) {
-            Directories.deleteFiles(directory.openDirectory(subdirectory), _ -> true);
+            Disk files = directory.openDirectory(subdirectory);
+            Directories.deleteFiles(files, _ -> true);
+            // Nothing would list or delete a file that a power loss restores.
+            files.syncDirectory();
             directory.delete(subdirectory);
         }
     }

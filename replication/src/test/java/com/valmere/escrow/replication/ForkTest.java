@@ -243,6 +243,7 @@ class ForkTest {
 
         PreservedDirectories directories = new PreservedDirectories(intact.getDisk());
         directories.deleteDirectory(directories.listNames().getFirst());
+        intact.host.losePower();
 
         assertThat(intact.getDisk().listAllPaths()).noneMatch(path -> path.startsWith(PreservedDirectories.DIRECTORY));
     }
