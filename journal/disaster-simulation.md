@@ -46,11 +46,35 @@ About 6,800 seeds ran, on successive commits. Nearly every bug needed two disast
   may hold either, so both stay valid, and the model accepts exactly that case.
 - **That a seed survives a rebase.** None did. Keep the classes that failed.
 
+## A skipped operation, and a lost archive
+
+**Seed 30387 at 9cbb6b8** ended with a balance 9 below its history. It had two causes.
+
+- The archive ended at position 246, which was no operation on its branch. The other branch had a delivery of 9 there. That
+  store compared only the last archived *operation*, and uploaded from 247. It now also requires that its log has no
+  operation in the history's empty end.
+- The log then had the last archived operation, so the salvage assumed that the rebuild had merged the whole log, and
+  subtracted the delivery before adding it. That holds only if the archive has since lost that operation. With this
+  condition alone, the seed passes on its commit.
+
+**An archive older than the ledger** counted operations twice in four ways. Reading found the first two, and seed 40325 the
+others, by promoting a hub node whose archive had not refilled yet.
+
+| Operations | Fix |
+|---|---|
+| Appended by an earlier salvage | The merge records their fingerprints in the ledger, and skips those that it has. |
+| Merged from the archive for a retired store | A repeated rebuild overwrote the record of how far it had merged. It now adds one if the archive has shrunk. |
+| Before a corrected gap | One watermark served the gap and the lost history. Each now has its own. |
+| In a log that ends before the rebuild's events | The recorded time decides. |
+
+Positions cannot replace the fingerprints: a salvaged operation's position depends on the order of the logs. Recording them with
+each page would be wrong too, because a page's command commits before its append, which may never happen. They cost 8 bytes each
+at every shard, so a shard keeps 250,000.
+
 ## Open defects
 
 | Defect | Seeds |
 |---|---|
 | Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. The audit fails, and a test covers the manual repair. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
-| By reading: if the archive is older than the ledger, operations that an earlier *salvage* appended count twice when they are salvaged again. | 0 |
-| Hubs 1 and 2 were restored from backups on either side of an earlier restore and salvage, and the history then listed a count twice, at its own position and at its salvaged one. Probably the first defect: the two archives were joined. | 30019 at 9cbb6b8 |
-| After a restore of the hubs, a fork of one store and a rollback of another, an item's balance was 9 below its history. Not diagnosed. | 30387 at 9cbb6b8 |
+| The same, by a join. Hubs 1 and 2 were restored from backups on either side of an earlier restore and salvage. Hub 1 kept its own prefix and fetched the rest, so it listed a count at its own position and at its salvaged one. Joined archives end alike, so the diagnosis now compares their operation counts too. An automatic repair was not built: it must choose the branch, salvage the other, and truncate the archive with its reversal index and checkpoints. | 30019 at 9cbb6b8; 41163 with the fixes above |
+| By reading: the two limits of a lost archive in `docs/recovery.md`. Booking a gap absorbs their differences. | 0 |

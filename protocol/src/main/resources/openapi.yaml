@@ -1270,6 +1270,8 @@ paths:
                   archived_position: {type: integer, format: int64}
                   last_operation_position: {type: integer, format: int64}
                   last_operation_time_ms: {type: integer, format: int64}
+                  pruned_position: {type: integer, format: int64}
+                  operation_count: {type: integer, format: int64, description: The operations after `pruned_position`.}
                   stamp_positions: {type: array, items: {type: integer, format: int64}}
                   sessions:
                     type: array

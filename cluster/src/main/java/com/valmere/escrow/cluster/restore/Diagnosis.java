@@ -78,9 +78,18 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings, Lis
         return !isBehind(hubs, log) && hubs.archivedPosition() >= log.minArchivedPosition();
     }
 
-    /** Compares only the ends of the histories, so a hub that lags is no finding. */
+    /** Compares only the ends and the sizes of the histories. A hub that lags is no finding. */
     private static boolean haveDifferentBranches(List<SalvageStatus> hubs) {
-        return hubs.stream().anyMatch(hub -> hubs.stream().anyMatch(other -> lacksLastOperation(hub, other)));
+        return hubs.stream()
+                .anyMatch(hub -> hubs.stream()
+                        .anyMatch(other -> lacksLastOperation(hub, other) || hasOtherOperationCount(hub, other)));
+    }
+
+    /** A hub that has fetched the rest of another branch from its peer ends with the same operation as that peer. */
+    private static boolean hasOtherOperationCount(SalvageStatus hub, SalvageStatus other) {
+        return hub.lastOperationPosition() == other.lastOperationPosition()
+                && hub.prunedPosition() == other.prunedPosition()
+                && hub.operationCount() != other.operationCount();
     }
 
     /** A {@code hub} without a last operation may have pruned it. */

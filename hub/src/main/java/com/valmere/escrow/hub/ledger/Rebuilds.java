@@ -49,7 +49,7 @@ final class Rebuilds {
     /** Returns the image without its large parts. */
     RebuildsImage createSummary() {
         RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums();
-        summary.getRebuildsBuilderList().forEach(Rebuilds::clearSeedLists);
+        summary.getRebuildsBuilderList().forEach(rebuild -> clearSeedLists(rebuild.clearSalvagedFingerprints()));
         return summary.build();
     }
 
@@ -61,7 +61,7 @@ final class Rebuilds {
         }
     }
 
-    CommandResult.Builder rebuildStore(RebuildStore command) {
+    CommandResult.Builder rebuildStore(RebuildStore command, boolean isVersion1) {
         Report report = command.getFinalReport();
         StoreSeed seed = command.getSeed();
         Session session = sessions.find(report.getStore());
@@ -82,7 +82,9 @@ final class Rebuilds {
             return Results.ofConflict(defect);
         }
         RebuildsImage.Builder builder = image.toBuilder();
-        if (unusedIndex >= 0 && seed.getArchivedPosition() < report.getStartPosition()) {
+        if (unusedIndex >= 0
+                && seed.getArchivedPosition() < report.getStartPosition()
+                && (isVersion1 || !hasLostHistory(unusedIndex, seed))) {
             // A repeated command: the gap is still the same one.
             builder.getRebuildsBuilder(unusedIndex).setSeed(seed);
         } else {
@@ -100,16 +102,24 @@ final class Rebuilds {
                 rebuild.setReportedEvent(reportedEvent).setHasOtherBranch(command.getHasOtherBranch());
             }
         }
-        reopenCorrectedGaps(builder, report.getStore());
+        builder.getRebuildsBuilder(lastIndexByStore.get(report.getStore()))
+                .addAllSalvagedFingerprints(command.getSalvagedFingerprintsList());
+        SalvagedFingerprints.evictOldest(builder);
+        reopenCorrectedGaps(builder, report.getStore(), command.getHasRegainedOperations());
         image = builder.build();
         return Results.ofOk();
     }
 
-    /** A booked gap's sums include what a correction has just removed from the balances, so it must be booked again. */
-    private static void reopenCorrectedGaps(RebuildsImage.Builder builder, int store) {
+    /** The rebuild at {@code index} must then keep its record, which is the only one of how far it merged the history. */
+    private boolean hasLostHistory(int index, StoreSeed seed) {
+        return seed.getArchivedPosition() < image.getRebuilds(index).getSeed().getArchivedPosition();
+    }
+
+    /** A booked gap's sums include what a correction has just removed from the balances, or what the history has regained, so it must be booked again. */
+    private static void reopenCorrectedGaps(RebuildsImage.Builder builder, int store, boolean hasRegainedOperations) {
         for (int index = 0; index < builder.getRebuildsCount(); index++) {
             if (builder.getRebuilds(index).getStore() == store
-                    && builder.getRebuilds(index).getHasStagedCorrection()) {
+                    && (hasRegainedOperations || builder.getRebuilds(index).getHasStagedCorrection())) {
                 builder.getRebuildsBuilder(index).clearHasStagedCorrection();
                 builder.setBookedCount(Math.min(builder.getBookedCount(), index));
             }
@@ -130,9 +140,9 @@ final class Rebuilds {
         if (!defect.isEmpty()) {
             return Results.ofConflict(defect);
         }
-        if (command.hasCorrection() && !recordCorrection(report.getStore(), command.getCorrection())) {
-            return Results.ofConflict(
-                    "the range after position " + command.getCorrection().getAfterPosition() + " is already corrected");
+        if ((command.hasCorrection() || command.hasLostHistory()) && !recordCorrections(command)) {
+            return Results.ofConflict("the range after position "
+                    + getAnyCorrection(command).getAfterPosition() + " is already corrected");
         }
         report.getIntentsList().forEach(intent -> reportMerger.accounts().replayIntent(intent, session));
         session.stageReport(report);
@@ -142,23 +152,43 @@ final class Rebuilds {
         return Results.ofOk();
     }
 
-    private boolean recordCorrection(int store, Correction correction) {
+    private boolean recordCorrections(StageSalvage command) {
         for (int index = 0; index < image.getRebuildsCount(); index++) {
             StoreRebuild rebuild = image.getRebuilds(index);
-            if (rebuild.getStore() == store
-                    && Generations.isSameGeneration(rebuild.getReportedPosition(), correction.getLastPosition())
-                    && rebuild.getCorrectedPosition() <= correction.getAfterPosition()) {
+            if (acceptsCorrections(rebuild, command)) {
                 image = image.toBuilder()
                         .setRebuilds(
                                 index,
                                 rebuild.toBuilder()
-                                        .setCorrectedPosition(correction.getLastPosition())
+                                        .setCorrectedPosition(Math.max(
+                                                rebuild.getCorrectedPosition(),
+                                                command.getCorrection().getLastPosition()))
+                                        .setRegainedPosition(Math.max(
+                                                rebuild.getRegainedPosition(),
+                                                command.getLostHistory().getLastPosition()))
                                         .setHasStagedCorrection(true))
                         .build();
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean acceptsCorrections(StoreRebuild rebuild, StageSalvage command) {
+        return rebuild.getStore() == command.getReport().getStore()
+                && Generations.isSameGeneration(
+                        rebuild.getReportedPosition(), getAnyCorrection(command).getLastPosition())
+                && (!command.hasCorrection()
+                        || rebuild.getCorrectedPosition()
+                                <= command.getCorrection().getAfterPosition())
+                && (!command.hasLostHistory()
+                        || rebuild.getRegainedPosition()
+                                <= command.getLostHistory().getAfterPosition());
+    }
+
+    /** Both ranges of a command are in one generation. */
+    private static Correction getAnyCorrection(StageSalvage command) {
+        return command.hasCorrection() ? command.getCorrection() : command.getLostHistory();
     }
 
     /** History of an ended generation would never be merged, and during a salvage a hub is the only writer. */

@@ -125,7 +125,7 @@ final class Shard {
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
-            case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
+            case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore(), settings.isVersion1());
             case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings.isVersion1());
             case STAGE_SALVAGE -> rebuilds.stageSalvage(command.getStageSalvage());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());

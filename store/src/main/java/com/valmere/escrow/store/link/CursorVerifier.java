@@ -5,12 +5,14 @@ import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.StoreCommand;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +79,9 @@ public final class CursorVerifier {
      */
     public boolean verifyHistoryEnd(HistoryEnd end) {
         try {
-            if (end.getPosition() > state.getLog().getPosition() || !hasOperation(end.getLastOperation())) {
+            if (end.getPosition() > state.getLog().getPosition()
+                    || !hasOperation(end.getLastOperation())
+                    || hasUnarchivedOperation(end)) {
                 if (state.hasConnected() && !state.isSuperseded()) {
                     recordDivergence("the archive", end.getPosition());
                 }
@@ -104,6 +108,19 @@ public final class CursorVerifier {
     private boolean hasOperation(EventStamp expected) throws IOException {
         return readStamp(expected.getPosition()).stream()
                 .allMatch(stamp -> stamp.getRecordedAtMs() == expected.getRecordedAtMs());
+    }
+
+    /**
+     * Returns whether the log has an operation at a position where the history ends without one. Those positions were
+     * refusals or releases on another branch, and an upload would skip the operation.
+     */
+    private boolean hasUnarchivedOperation(HistoryEnd end) throws IOException {
+        LogReader reader = state.getLog().createReader();
+        // The hubs have confirmed this branch through the archived position, and a salvage everything before the seed.
+        long afterPosition = LongStream.of(
+                        state.getArchivedPosition(), state.getSeed().getPosition(), reader.getStartPosition())
+                .reduce(end.getEmptyAfterPosition(), Math::max);
+        return !reader.readOperations(afterPosition, end.getPosition(), 1).isEmpty();
     }
 
     private Optional<EventStamp> readStamp(long position) throws IOException {

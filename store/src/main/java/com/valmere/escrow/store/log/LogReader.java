@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.log;
 
+import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.store.wire.LogRecord;
@@ -63,6 +64,16 @@ public final class LogReader {
             scanRecords(position - 1, position, records::add);
         }
         return records.stream().findAny();
+    }
+
+    /** Returns the first {@code limit} accepted operations in {@code (afterPosition, lastPosition]}. */
+    public List<RecordedOperation> readOperations(long afterPosition, long lastPosition, int limit) throws IOException {
+        List<RecordedOperation> operations = new ArrayList<>();
+        scanRecords(afterPosition, lastPosition, record -> {
+            RequestCodec.decodeAccepted(record).ifPresent(operations::add);
+            return operations.size() < limit;
+        });
+        return operations;
     }
 
     /** Returns a text that identifies this log by its last record, for {@code StoreSeed.salvaged_log_ids}. */

@@ -160,12 +160,8 @@ public final class SurvivingLog {
 
     /** Returns the first {@code limit} accepted operations after {@code afterPosition}. */
     List<RecordedOperation> readOperations(long afterPosition, int limit) throws IOException {
-        List<RecordedOperation> operations = new ArrayList<>();
-        reader.scanRecords(Math.max(afterPosition, reader.getStartPosition()), reader.getEndPosition(), record -> {
-            RequestCodec.decodeAccepted(record).ifPresent(operations::add);
-            return operations.size() < limit;
-        });
-        return operations;
+        return reader.readOperations(
+                Math.max(afterPosition, reader.getStartPosition()), reader.getEndPosition(), limit);
     }
 
     /** Returns a position through which the hubs have confirmed the log's history. */

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.wire.EventStamp;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,15 +40,17 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
     /**
      * Adds to {@code report} what turns the shard's sums for the page's positions into those of the history. An operation
      * that this removes is then salvaged like any other. Returns the corrected range, if there is one.
+     *
+     * @param lostPosition the end of the positions that {@link #removeLostHistory} corrects instead, or 0
      */
-    Optional<Correction> addCorrection(HistoryReport report, PageComparison comparison) {
+    Optional<Correction> addCorrection(HistoryReport report, PageComparison comparison, long lostPosition) {
         long after = LongStream.of(
-                        getKnownAfterPosition(), rebuild.getCorrectedPosition(), comparison.getPrunedPosition())
+                        getKnownAfterPosition(),
+                        rebuild.getCorrectedPosition(),
+                        comparison.getPrunedPosition(),
+                        lostPosition)
                 .reduce(page.header().getAfterPosition(), Math::max);
-        // The rebuild merged the history beyond the last report, and a restored archive may have lost that part too.
-        long last = Math.min(
-                page.header().getLastPosition(),
-                Math.max(rebuild.getReportedPosition(), hasReportedEvent() ? getSettledPosition() : 0));
+        long last = Math.min(page.header().getLastPosition(), rebuild.getReportedPosition());
         Predicate<RecordedOperation> isInRange = recorded -> recorded.position() > after && recorded.position() <= last;
         List<RecordedOperation> merged = page.operations().stream()
                 .filter(isInRange)
@@ -72,6 +75,36 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
                 .setAfterPosition(after)
                 .setLastPosition(correctedPosition)
                 .build());
+    }
+
+    /**
+     * Removes from the shard's sums the page's operations that the archive had at the rebuild, through {@code lostPosition},
+     * and has lost since. Returns the corrected range, if there is one.
+     */
+    Optional<Correction> removeLostHistory(
+            HistoryReport report, PageComparison comparison, long lostPosition, LongSet salvagedFingerprints) {
+        long afterPosition = comparison.getArchivedInRange().stream()
+                .mapToLong(RecordedOperation::position)
+                .reduce(rebuild.getRegainedPosition(), Math::max);
+        List<RecordedOperation> lostOperations = comparison.getMissingOperations().stream()
+                .filter(recorded -> recorded.position() > afterPosition && recorded.position() <= lostPosition)
+                .filter(this::wasMergedAtRebuild)
+                .filter(recorded -> !salvagedFingerprints.contains(OperationFingerprints.computeFingerprint(recorded)))
+                .toList();
+        lostOperations.forEach(report::removeEffects);
+        return lostOperations.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Correction.newBuilder()
+                        .setAfterPosition(afterPosition)
+                        .setLastPosition(lostOperations.getLast().position())
+                        .build());
+    }
+
+    /** For a log that has neither of the rebuild's two events, the recorded time decides, as in {@link #isMerged}. */
+    private boolean wasMergedAtRebuild(RecordedOperation recorded) {
+        return hasLastOperation()
+                || (hasReportedEvent() && recorded.position() <= rebuild.getReportedPosition())
+                || recorded.recordedAtMs() <= rebuild.getLastOperation().getRecordedAtMs();
     }
 
     /** Returns the position after which {@link #isMerged} is valid. */

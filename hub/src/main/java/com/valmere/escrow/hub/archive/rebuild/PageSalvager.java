@@ -121,13 +121,23 @@ record PageSalvager(
             settledPosition = Math.min(settledPosition, range.getSettledPosition());
             HistoryReport report = new HistoryReport(shards.get(shard - 1), shard, shards.size());
             StageSalvage.Builder command = StageSalvage.newBuilder();
-            range.addCorrection(report, comparison).ifPresent(command::setCorrection);
+            long lostPosition = findLostPosition(range, extents);
+            range.addCorrection(report, comparison, lostPosition).ifPresent(command::setCorrection);
+            if (lostPosition > 0) {
+                range.removeLostHistory(
+                                report,
+                                comparison,
+                                lostPosition,
+                                OperationFingerprints.collectSalvaged(shards.get(shard - 1)))
+                        .ifPresent(command::setLostHistory);
+            }
             missing.forEach(report::addIfCharge);
             command.setReport(report.buildReport(cursor, cursor));
             if (page.source().hasDivergence()) {
                 command.setDivergence(page.source().getDivergence());
             }
             if (command.hasCorrection()
+                    || command.hasLostHistory()
                     || command.hasDivergence()
                     || command.getReport().getSupplierChargesCount() > 0) {
                 commands.add(command.build());
@@ -145,6 +155,12 @@ record PageSalvager(
                         settledPosition > page.header().getLastPosition() && hasOperationAt(settledPosition, extents)
                                 ? settledPosition
                                 : page.header().getLastPosition()));
+    }
+
+    /** Returns the position of the rebuild's last archived operation if the archive now lacks it, or 0. Blocking. */
+    private long findLostPosition(MergedRange range, List<Extent> extents) throws IOException {
+        long position = range.rebuild().getLastOperation().getPosition();
+        return hasOperationAt(position, extents) ? 0 : position;
     }
 
     /** Restored hubs may have a ledger that remembers more history than their archive holds. Blocking. */

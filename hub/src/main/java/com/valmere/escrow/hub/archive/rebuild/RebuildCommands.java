@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.archive.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.ledger.SalvagedFingerprints;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.StoreRebuild;
@@ -12,6 +13,7 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,6 +34,8 @@ final class RebuildCommands {
     private final List<HistoryReport> reports;
     private final CountReplay counts = new CountReplay();
     private final BitSet otherBranchIndexes = new BitSet();
+    private final List<LongSet> mergedFingerprints;
+    private final List<RebuildStore.Builder> commands;
 
     /** {@code shards} are in shard order. {@code seed} lacks its tills. */
     RebuildCommands(List<MergedBranches> shards, StoreSeed seed) {
@@ -44,6 +48,9 @@ final class RebuildCommands {
                 .filter(MergedBranches::hasUnusedRebuild)
                 .mapToLong(shard -> shard.getSession().getCursor())
                 .reduce(Long.MAX_VALUE, Math::min);
+        this.mergedFingerprints =
+                shards.stream().map(OperationFingerprints::collectSalvaged).toList();
+        this.commands = shards.stream().map(_ -> RebuildStore.newBuilder()).toList();
         this.reports = IntStream.rangeClosed(1, shards.size())
                 .mapToObj(shard -> new HistoryReport(shards.get(shard - 1), shard, shards.size()))
                 .toList();
@@ -71,7 +78,7 @@ final class RebuildCommands {
             fullSeed.addAllVoidedIdentities(UnmatchedVoids.findVoidedIdentities(storage, extents));
         }
         return IntStream.range(0, shards.size())
-                .mapToObj(index -> RebuildStore.newBuilder()
+                .mapToObj(index -> commands.get(index)
                         .setSeed(fullSeed)
                         .setHasOtherBranch(otherBranchIndexes.get(index))
                         .setFinalReport(reports.get(index)
@@ -105,7 +112,7 @@ final class RebuildCommands {
         }
         for (int index = 0; index < reports.size(); index++) {
             if (recorded.position() > mergedPositions[index]) {
-                reports.get(index).addEffects(recorded);
+                addUnlessMerged(index, recorded);
             }
             compareWithCursor(index, recorded);
             // A charge that was queued may have been waiting ever since.
@@ -114,6 +121,22 @@ final class RebuildCommands {
             }
         }
         previousPosition = recorded.position();
+    }
+
+    /** An archive that was restored from an older backup than the shard's gets earlier salvaged operations again. */
+    private void addUnlessMerged(int index, RecordedOperation recorded) {
+        if (recorded.position() > salvagedAfterPosition && !shards.get(index).getIsVersion1()) {
+            long fingerprint = OperationFingerprints.computeFingerprint(recorded);
+            RebuildStore.Builder command = commands.get(index);
+            if (mergedFingerprints.get(index).contains(fingerprint)) {
+                command.setHasRegainedOperations(true);
+                return;
+            }
+            if (command.getSalvagedFingerprintsCount() < SalvagedFingerprints.MAX_COUNT) {
+                command.addSalvagedFingerprints(fingerprint);
+            }
+        }
+        reports.get(index).addEffects(recorded);
     }
 
     /** Only the two operations next to the cursor decide, so that an earlier jump of the store's clock does not. */

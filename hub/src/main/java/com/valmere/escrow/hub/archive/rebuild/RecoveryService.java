@@ -5,11 +5,14 @@ import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.transfer.Downloader;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.RenderedResponse;
+import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -17,6 +20,7 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -24,6 +28,7 @@ import java.util.function.IntFunction;
 public final class RecoveryService {
     private record Step(HistoryRequest request, CompletableFuture<RenderedResponse> response) {}
 
+    private final EventLoop loop;
     private final ArchiveStorage storage;
     private final Downloader downloader;
     private final StoreSessions sessions;
@@ -39,6 +44,7 @@ public final class RecoveryService {
             Downloader downloader,
             HistoryClient client,
             SkuCache skus) {
+        this.loop = context.loop();
         this.storage = storage;
         this.downloader = downloader;
         this.sessions = new StoreSessions(ledger, context.shardCount());
@@ -54,7 +60,12 @@ public final class RecoveryService {
     }
 
     public CompletableFuture<RenderedResponse> getStatus(int store) {
-        return renderResult(sessions.readBranches(store).thenCombine(storage.readHistoryEnd(store), SalvageStatus::of));
+        List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
+        CompletableFuture<HistoryEnd> endFuture = storage.readHistoryEnd(store);
+        CompletableFuture<HistorySize> sizeFuture = loop.runInBackground(() -> HistorySize.readSize(storage, extents));
+        return renderResult(sessions.readBranches(store)
+                .thenCompose(shards ->
+                        endFuture.thenCombine(sizeFuture, (end, size) -> SalvageStatus.of(shards, end, size))));
     }
 
     public CompletableFuture<RenderedResponse> rebuildStore(HistoryRequest request) {

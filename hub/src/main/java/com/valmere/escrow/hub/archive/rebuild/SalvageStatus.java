@@ -13,6 +13,7 @@ import java.util.TreeSet;
  * What the hubs have of one store's log, as the API returns it.
  *
  * @param lastOperationPosition the position of the last archived operation, or 0
+ * @param operationCount how many archived operations follow {@code prunedPosition}
  * @param sessions in shard order
  * @param stampPositions the positions at which a log's events tell which branch it is on
  */
@@ -20,6 +21,8 @@ public record SalvageStatus(
         long archivedPosition,
         long lastOperationPosition,
         long lastOperationTimeMs,
+        long prunedPosition,
+        long operationCount,
         List<ShardSession> sessions,
         List<Long> stampPositions) {
     /** {@code cursorFingerprint} is 0 if the shard does not know its event at {@code cursor}. */
@@ -42,7 +45,7 @@ public record SalvageStatus(
         }
     }
 
-    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end) {
+    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end, HistorySize size) {
         EventStamp lastOperation = end.getLastOperation();
         Set<Long> positions = new TreeSet<>(List.of(lastOperation.getPosition()));
         for (MergedBranches shard : shards) {
@@ -57,6 +60,8 @@ public record SalvageStatus(
                 end.getPosition(),
                 lastOperation.getPosition(),
                 lastOperation.getRecordedAtMs(),
+                size.prunedPosition(),
+                size.operationCount(),
                 shards.stream().map(ShardSession::of).toList(),
                 List.copyOf(positions));
     }

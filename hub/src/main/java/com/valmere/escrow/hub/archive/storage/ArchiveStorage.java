@@ -129,8 +129,13 @@ public final class ArchiveStorage {
                         .forEachRemaining(recorded -> end.getLastOperationBuilder()
                                 .setPosition(recorded.position())
                                 .setRecordedAtMs(recorded.recordedAtMs()));
+                if (!end.hasLastOperation() && readHeader(extents.get(index)).getIsPruned()) {
+                    return end.setEmptyAfterPosition(extents.get(index).lastPosition())
+                            .build();
+                }
             }
-            return end.build();
+            return end.setEmptyAfterPosition(end.getLastOperation().getPosition())
+                    .build();
         });
     }
 
