@@ -29,7 +29,11 @@ public final class DirectoryReplica {
     /** A client has one response in flight, so this bounds what a transfer queues on a link. */
     private static final int MAX_RESPONSE_SIZE_BYTES = 256 << 10;
 
+    /** 1 Gbit/s for all nodes of a hub together: about three times what 1,800 stores fetch at the peak rate. */
+    private static final double HUB_BYTES_PER_MS = 125_000;
+
     private final NodeContext context;
+    private final SendBudget budget;
     private final List<ShardDirectory> shards = new ArrayList<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final Map<NodeId, PageRequest> longPolls = new LinkedHashMap<>();
@@ -37,6 +41,7 @@ public final class DirectoryReplica {
 
     public DirectoryReplica(NodeContext context) {
         this.context = context;
+        this.budget = new SendBudget(context.loop(), HUB_BYTES_PER_MS / context.shardCount());
         try {
             for (int shard = 1; shard <= context.shardCount(); shard++) {
                 shards.add(new ShardDirectory(context.loop(), openShardDirectory(context.disk(), shard), shard));
@@ -96,7 +101,9 @@ public final class DirectoryReplica {
     }
 
     void answerLongPolls() {
-        longPolls.entrySet().removeIf(poll -> tryAnswer(poll.getKey(), poll.getValue()));
+        Map<NodeId, PageRequest> polls = new LinkedHashMap<>(longPolls);
+        longPolls.clear();
+        polls.forEach(this::serveRequest);
     }
 
     private static Disk openShardDirectory(Disk disk, int shard) throws IOException {
@@ -121,10 +128,27 @@ public final class DirectoryReplica {
         }
         longPolls.remove(client);
         if (!request.getIsLongPoll()) {
-            fallbackBarrier.get().thenRun(() -> tryAnswer(client, request));
-        } else if (!tryAnswer(client, request)) {
-            longPolls.put(client, request);
+            fallbackBarrier.get().thenRun(() -> serveRequest(client, request));
+        } else {
+            serveRequest(client, request);
         }
+    }
+
+    private void serveRequest(NodeId client, PageRequest request) {
+        Runnable answer = () -> {
+            if (!tryAnswer(client, request) && request.getIsLongPoll()) {
+                longPolls.put(client, request);
+            }
+        };
+        if (crossesStoreLink(client)) {
+            budget.runWhenAllowed(client, answer);
+        } else {
+            answer.run();
+        }
+    }
+
+    private boolean crossesStoreLink(NodeId client) {
+        return client.role() != context.id().role();
     }
 
     private boolean tryAnswer(NodeId client, PageRequest request) {
@@ -143,6 +167,9 @@ public final class DirectoryReplica {
             if (pages.getFramesCount() > 0) {
                 response.addShards(pages.setShard(requested.getShard()));
             }
+        }
+        if (crossesStoreLink(client)) {
+            budget.chargeBytes(sizeBytes);
         }
         if (sizeBytes > 0) {
             response.setHasMore(sizeBytes >= MAX_RESPONSE_SIZE_BYTES);

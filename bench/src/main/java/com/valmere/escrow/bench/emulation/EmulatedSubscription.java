@@ -11,6 +11,7 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +61,16 @@ final class EmulatedSubscription {
     private void handleResponse(ByteString payload) throws InvalidProtocolBufferException {
         observations.allowanceSizeBytes().add(payload.size());
         PageResponse response = DirectoryMessage.parseFrom(payload).getResponse();
+        Cursor[] oldCursors = cursors.clone();
         for (PageResponse.ShardPages pages : response.getShardsList()) {
             int index = pages.getShard() - 1;
             for (ByteString frame : pages.getFramesList()) {
                 cursors[index] = cursors[index].skipPage(Page.parse(frame));
             }
         }
-        scheduleRequest(response.getHasMore() ? 0 : Subscription.STORE_LINK_PAUSE_MS);
+        if (!Arrays.equals(cursors, oldCursors)) {
+            scheduleRequest(response.getHasMore() ? 0 : Subscription.STORE_LINK_PAUSE_MS);
+        }
     }
 
     private void scheduleRequest(long delayMs) {
