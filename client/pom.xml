@@ -9,6 +9,11 @@
   <artifactId>escrow-client</artifactId>
   <description>The Java till client: failover and safe retries.</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tools.jackson.core</groupId>

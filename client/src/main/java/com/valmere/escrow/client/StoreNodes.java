@@ -78,7 +78,7 @@ final class StoreNodes {
                     int number = attempts.size();
                     attempts.add(
                             startAttempt(number, (firstIndex + number) % nodes.size(), path, body, completedAttempts));
-                    nextAttemptNs = elapsedNs + Math.clamp(elapsedNs / 2, MIN_SILENCE_NS, MAX_DELAY_NS);
+                    nextAttemptNs = elapsedNs + clampDelay(elapsedNs / 2, MIN_SILENCE_NS);
                 }
                 Attempt attempt = completedAttempts.poll(
                         Math.min(nextAttemptNs, timeout.toNanos()) - elapsedNs, TimeUnit.NANOSECONDS);
@@ -91,11 +91,11 @@ final class StoreNodes {
                     lastFailure = attempt.description();
                     if (attempt.number() == attempts.size() - 1) {
                         long failedNs = System.nanoTime() - startNs;
-                        nextAttemptNs = failedNs + Math.clamp(failedNs / 10, MIN_BACKOFF_NS, MAX_DELAY_NS);
+                        nextAttemptNs = failedNs + clampDelay(failedNs / 10, MIN_BACKOFF_NS);
                     }
                 }
             }
-        } catch (InterruptedException _) {
+        } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             lastFailure = "the thread was interrupted";
         } finally {
@@ -108,6 +108,10 @@ final class StoreNodes {
     void sendHint(String path, byte[] body) {
         httpClient.sendAsync(
                 createRequest(preferredNode.getIndex(), path, body), HttpResponse.BodyHandlers.discarding());
+    }
+
+    private static long clampDelay(long delayNs, long minDelayNs) {
+        return Math.min(Math.max(delayNs, minDelayNs), MAX_DELAY_NS);
     }
 
     private CompletableFuture<?> startAttempt(

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -23,6 +24,17 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class TillClient {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    static final Map<Class<?>, String> OPERATION_PATHS = Map.ofEntries(
+            Map.entry(Operation.Sale.class, "/v1/sales"),
+            Map.entry(Operation.VoidSale.class, "/v1/voids"),
+            Map.entry(Operation.Return.class, "/v1/returns"),
+            Map.entry(Operation.Delivery.class, "/v1/deliveries"),
+            Map.entry(Operation.WriteOff.class, "/v1/write-offs"),
+            Map.entry(Operation.Count.class, "/v1/counts"),
+            Map.entry(Operation.AccountSignup.class, "/v1/accounts"),
+            Map.entry(Operation.GiftCardIssue.class, "/v1/gift-cards"),
+            Map.entry(Operation.SupplierCharge.class, "/v1/supplier-charges"));
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -50,7 +62,9 @@ public final class TillClient {
      *     one of this identity
      */
     public Result submit(Request request) {
-        StoreNodes.Exchange exchange = nodes.sendRequest(getPath(request.operation()), encodeRequest(request));
+        String path =
+                Objects.requireNonNull(OPERATION_PATHS.get(request.operation().getClass()));
+        StoreNodes.Exchange exchange = nodes.sendRequest(path, encodeRequest(request));
         HttpResponse<byte[]> response = exchange.response();
         // A token may be revoked between attempts, so its rejection says nothing about an earlier attempt.
         if (response == null || (exchange.lastFailure() != null && isAccessDenied(response))) {
@@ -63,7 +77,7 @@ public final class TillClient {
                 case 410 -> new Result.Expired();
                 default -> throw createException(response);
             };
-        } catch (JacksonException _) {
+        } catch (JacksonException e) {
             return new Result.Unknown("the body of a response with status " + response.statusCode() + " is unreadable");
         }
     }
@@ -161,20 +175,6 @@ public final class TillClient {
             body.put("business_date", request.businessDate());
         }
         return MAPPER.writeValueAsBytes(body);
-    }
-
-    private static String getPath(Operation operation) {
-        return switch (operation) {
-            case Operation.Sale _ -> "/v1/sales";
-            case Operation.VoidSale _ -> "/v1/voids";
-            case Operation.Return _ -> "/v1/returns";
-            case Operation.Delivery _ -> "/v1/deliveries";
-            case Operation.WriteOff _ -> "/v1/write-offs";
-            case Operation.Count _ -> "/v1/counts";
-            case Operation.AccountSignup _ -> "/v1/accounts";
-            case Operation.GiftCardIssue _ -> "/v1/gift-cards";
-            case Operation.SupplierCharge _ -> "/v1/supplier-charges";
-        };
     }
 
     private static String encodeSegment(String text) {

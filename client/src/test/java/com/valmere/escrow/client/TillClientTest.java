@@ -44,6 +44,11 @@ class TillClientTest {
     }
 
     @Test
+    void everyOperationHasAPath() {
+        assertThat(TillClient.OPERATION_PATHS).containsOnlyKeys(Operation.class.getPermittedSubclasses());
+    }
+
+    @Test
     void sameBodyGoesToEachNodeUntilOneAnswers() throws IOException {
         // Attempts overlap on a slow machine, so the last node's may arrive before the others'.
         HttpHandler acceptLast = exchange -> (requestedPorts.size() == 5 ? ACCEPT : STAY_SILENT).handle(exchange);

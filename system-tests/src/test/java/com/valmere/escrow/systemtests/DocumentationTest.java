@@ -2,11 +2,13 @@ package com.valmere.escrow.systemtests;
 
 import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,23 +24,28 @@ class DocumentationTest {
 
     /** Declares what the guide leaves to the till's program. The arguments are the token and the nodes' URLs. */
     private static final String TILL_PROGRAM = """
-            import module java.net.http;
             import com.valmere.escrow.client.*;
+            import java.net.URI;
+            import java.net.http.HttpClient;
+            import java.util.*;
 
-            record Journal(long nextSequence) {
-                void save(Request request) {}
+            class Checkout {
+                record Journal(long nextSequence) {
+                    void save(Request request) {}
+                }
+
+                static void takePayment(Result.Accepted receipt) { System.out.println("payment"); }
+                static void showRefusal(String code, List<Result.ShortLine> shortLines) { System.out.println(code); }
+                static void scheduleRetry(Request request) { System.out.println("unknown"); }
+                static void askBackOffice(Identity identity) { System.out.println("expired"); }
+
+                public static void main(String[] arguments) {
+                    String tillToken = arguments[0];
+                    List<URI> nodeUrls = Arrays.stream(arguments).skip(1).map(URI::create).toList();
+                    Journal journal = new Journal(1);
+                    SNIPPET
+                }
             }
-
-            void takePayment(Result.Accepted receipt) { IO.println("payment"); }
-            void showRefusal(String code, List<Result.ShortLine> shortLines) { IO.println(code); }
-            void scheduleRetry(Request request) { IO.println("unknown"); }
-            void askBackOffice(Identity identity) { IO.println("expired"); }
-
-            void main(String[] arguments) {
-                String tillToken = arguments[0];
-                List<URI> nodeUrls = Stream.of(arguments).skip(1).map(URI::create).toList();
-                Journal journal = new Journal(1);
-            SNIPPET}
             """;
 
     @TempDir
@@ -64,16 +71,33 @@ class DocumentationTest {
     }
 
     @Test
-    void theJavaSnippetBooksASale(TestChain chain) throws IOException {
+    void theJavaSnippetBooksASaleOnJava17(TestChain chain) throws IOException {
+        File[] javaHomes = new File("/usr/lib/jvm")
+                .listFiles(home -> home.getName().contains("-17-") && new File(home, "bin/javac").exists());
+        assumeTrue(javaHomes != null && javaHomes.length > 0, "needs a JDK 17 in /usr/lib/jvm");
+        assertSnippetSells(
+                chain,
+                javaHomes[0].toString(),
+                CodeBlocks.readSection(TILL_GUIDE, "Java").getFirst());
+    }
+
+    @Test
+    void theReleasedJavaSnippetBooksASale(TestChain chain) throws IOException {
+        String snippet = Files.readString(Path.of("src/test/resources/golden/till-guide-v1.txt"));
+        assertSnippetSells(chain, System.getProperty("java.home"), snippet);
+    }
+
+    private void assertSnippetSells(TestChain chain, String javaHome, String guideSnippet) throws IOException {
+        String till = TestChain.createUniqueNumber();
         String sku = chain.createItem(1_000);
         String account = chain.createAccount(100, 1);
         String snippet = replaceAll(
-                CodeBlocks.readSection(TILL_GUIDE, "Java").getFirst(),
-                Map.of("\"4006381333931\"", quote(sku), "\"1001\"", quote(account), "\"7\"", quote("java-snippet")));
+                guideSnippet,
+                Map.of("\"4006381333931\"", quote(sku), "\"1001\"", quote(account), "\"7\"", quote(till)));
         Path source = Files.writeString(directory.resolve("Checkout.java"), TILL_PROGRAM.replace("SNIPPET", snippet));
 
         ProcessBuilder java = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                Path.of(javaHome, "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 Distribution.getHome().resolve("lib") + "/*",
