@@ -24,6 +24,13 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The pages link to these. -->
+        <include>CONTRIBUTING.md</include>
+        <include>journal/**</include>
+        <include>protocol/src/main/resources/openapi.yaml</include>
+        <include>protocol/src/main/protobuf/**</include>
+        <include>replication/src/main/protobuf/**</include>
+        <include>bench/src/main/resources/com/valmere/escrow/bench/peer/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -3,17 +3,53 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
 import static com.valmere.escrow.systemtests.harness.Distribution.buildCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The distribution archive, unpacked outside the checkout. */
 class DistributionTest {
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)#\\s]*)(?:#([^)]+))?\\)");
+
+    @Test
+    void everyRelativeLinkHasATarget() throws IOException {
+        try (Stream<Path> files = Files.walk(Distribution.getHome())) {
+            assertThat(files.filter(file -> file.toString().endsWith(".md")))
+                    .isNotEmpty()
+                    .allSatisfy(DistributionTest::assertLinksResolve);
+        }
+    }
+
+    private static void assertLinksResolve(Path page) {
+        RELATIVE_LINK.matcher(contentOf(page.toFile())).results().forEach(link -> {
+            Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
+            assertThat(target).exists();
+            if (link.group(2) != null) {
+                assertThat(listAnchors(target)).as("anchors of %s", target).contains(link.group(2));
+            }
+        });
+    }
+
+    private static List<String> listAnchors(Path page) {
+        return contentOf(page.toFile())
+                .lines()
+                .filter(line -> line.startsWith("#"))
+                .map(heading -> heading.replaceAll("^#+ |[^\\w -]", "")
+                        .replace(' ', '-')
+                        .toLowerCase(Locale.ROOT))
+                .toList();
+    }
+
     @Test
     @StartsChain
     void theDemoShowsAnOverrunAndLeavesNothingBehind(@TempDir Path temporaryDirectory) {
