@@ -304,7 +304,7 @@ paths:
                 required: [item_count, checksum, skus]
                 properties:
                   item_count: {$ref: '#/components/schemas/Count'}
-                  checksum: {type: integer, description: Of all the shard's skus.}
+                  checksum: {type: integer, format: int64, description: Of all the shard's skus.}
                   skus: {type: array, items: {$ref: '#/components/schemas/Sku'}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/blocked-items:
@@ -433,7 +433,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [operations]
                 properties:
                   operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
@@ -459,7 +459,7 @@ paths:
                       required: [operation, rule]
                       properties:
                         operation: {type: string}
-                        rule: {enum: [allow, bounded, block, queue]}
+                        rule: {type: string, enum: [allow, bounded, block, queue]}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/items/{sku}:
@@ -551,7 +551,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [slices]
                 properties:
                   sku: {$ref: '#/components/schemas/Sku'}
@@ -592,6 +592,7 @@ paths:
                 quantity: {type: integer, format: int64, description: Negative to remove units.}
                 reason: {type: string, maxLength: 256}
                 allocation:
+                  type: string
                   enum: [policy, even]
                   description: '`even` splits added units over all stores at once. By default the policy allocates them.'
       responses:
@@ -619,7 +620,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [stores]
                 properties:
                   stores: {type: array, items: {$ref: '#/components/schemas/StoreProgress'}}
@@ -668,7 +669,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [slices]
                 properties:
                   slices:
@@ -696,7 +697,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [stock]
                 properties:
                   stock: {type: array, items: {$ref: '#/components/schemas/StockRecord'}}
@@ -736,7 +737,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [recounts]
                 properties:
                   recounts: {type: array, items: {$ref: '#/components/schemas/Recount'}}
@@ -757,12 +758,13 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [operations, complete_through]
                 properties:
                   operations: {type: array, items: {$ref: '#/components/schemas/RecordedOperation'}}
                   complete_through: {$ref: '#/components/schemas/CompleteThrough'}
-                  pruned_through: {type: integer, description: Operations up to this position may have been pruned.}
+                  pruned_through:
+                    {type: integer, format: int64, description: Operations up to this position may have been pruned.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/operations/{till}/{sequence}:
     get:
@@ -780,11 +782,12 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/RecordedOperation'
+                allOf: [$ref: '#/components/schemas/RecordedOperation']
                 required: [complete_through]
                 properties:
                   complete_through: {$ref: '#/components/schemas/CompleteThrough'}
-                  pruned_through: {type: integer, description: Operations up to this position may have been pruned.}
+                  pruned_through:
+                    {type: integer, format: int64, description: Operations up to this position may have been pruned.}
         '404':
           $ref: '#/components/responses/Problem'
           description: No such operation at or below the problem's `complete_through`.
@@ -822,7 +825,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [compensations]
                 properties:
                   compensations: {type: array, items: {$ref: '#/components/schemas/Compensation'}}
@@ -833,7 +836,7 @@ paths:
       operationId: listExternalActions
       summary: List supplier charges and compensation notices with their states
       parameters:
-        - {name: state, in: query, schema: {enum: [pending, done, failed, in_doubt]}}
+        - {name: state, in: query, schema: {type: string, enum: [pending, done, failed, in_doubt]}}
         - name: is_resolved
           in: query
           description: Whether an operator has recorded the outcome.
@@ -847,7 +850,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [external_actions]
                 properties:
                   external_actions: {type: array, items: {$ref: '#/components/schemas/ExternalAction'}}
@@ -894,7 +897,7 @@ paths:
               type: object
               required: [state]
               properties:
-                state: {enum: [done, failed]}
+                state: {type: string, enum: [done, failed]}
                 note: {type: string, minLength: 1, maxLength: 256}
       responses:
         '200': {$ref: '#/components/responses/ExternalAction'}
@@ -954,7 +957,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [items]
                 properties:
                   items: {type: array, items: {$ref: '#/components/schemas/Item'}}
@@ -974,7 +977,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [items]
                 properties:
                   items: {type: array, items: {$ref: '#/components/schemas/Item'}}
@@ -994,7 +997,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [balances]
                 properties:
                   balances: {type: array, items: {$ref: '#/components/schemas/Balance'}}
@@ -1039,7 +1042,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [links]
                 properties:
                   links: {type: array, items: {$ref: '#/components/schemas/Link'}}
@@ -1178,7 +1181,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Counters'
+                allOf: [$ref: '#/components/schemas/Counters']
                 required: [shards]
                 properties:
                   shards: {type: array, items: {$ref: '#/components/schemas/Counters'}}
@@ -1235,7 +1238,7 @@ paths:
         - name: resync
           in: query
           description: For a sealed store that still runs. `merge` merges its history, and `restart` lets it continue.
-          schema: {enum: [merge, restart]}
+          schema: {type: string, enum: [merge, restart]}
         - $ref: '#/components/parameters/Store'
       responses:
         '200':
@@ -1247,9 +1250,9 @@ paths:
                 required: [store, archived_position, merged_position, restart_position]
                 properties:
                   store: {type: integer}
-                  archived_position: {type: integer}
-                  merged_position: {type: integer}
-                  restart_position: {type: integer}
+                  archived_position: {type: integer, format: int64}
+                  merged_position: {type: integer, format: int64}
+                  restart_position: {type: integer, format: int64}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/salvage:
     get:
@@ -1339,7 +1342,7 @@ paths:
         - name: book_gaps
           in: query
           description: 1 attributes the differences to the operations that a rebuilt store lost, if there is such a gap.
-          schema: {enum: [0, 1], default: 0}
+          schema: {type: integer, enum: [0, 1], default: 0}
       responses:
         '200':
           description: The audit is over.
@@ -1349,7 +1352,7 @@ paths:
                 type: object
                 required: [is_running, hubs]
                 properties:
-                  is_running: {const: false}
+                  is_running: {type: boolean, const: false}
                   hubs:
                     type: array
                     items:
@@ -1358,7 +1361,7 @@ paths:
                       properties:
                         hub: {type: integer}
                         error: {type: [string, 'null'], description: Why the hub could not be audited.}
-                        operation_count: {type: integer}
+                        operation_count: {type: integer, format: int64}
                         item_count: {type: integer}
                         account_count: {type: integer}
                         gift_card_count: {type: integer}
@@ -1370,11 +1373,11 @@ paths:
                           items:
                             type: object
                             properties:
-                              kind: {enum: [item, account, gift_card]}
+                              kind: {type: string, enum: [item, account, gift_card]}
                               name: {type: string}
-                              field: {enum: [balance, sold, unlocated]}
-                              ledger_value: {type: [integer, 'null']}
-                              history_value: {type: integer}
+                              field: {type: string, enum: [balance, sold, unlocated]}
+                              ledger_value: {type: [integer, 'null'], format: int64}
+                              history_value: {type: integer, format: int64}
                         unbooked_stores: {type: array, items: {type: integer}}
                         slices: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         '202': {description: The audit is still running. Repeat the request at the same node.}
@@ -1397,8 +1400,8 @@ paths:
                 type: object
                 required: [is_running, pruned_operation_count]
                 properties:
-                  is_running: {const: false}
-                  pruned_operation_count: {type: integer}
+                  is_running: {type: boolean, const: false}
+                  pruned_operation_count: {type: integer, format: int64}
         '202': {description: The job is still running. Repeat the request at the same node.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/discrepancies:
@@ -1416,7 +1419,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Page'
+                allOf: [$ref: '#/components/schemas/Page']
                 required: [discrepancies]
                 properties:
                   discrepancies:
@@ -1436,26 +1439,38 @@ paths:
                             - duplicate_signup
                         account: {type: string, description: Of parked_points and duplicate_signup.}
                         sku: {type: string, description: 'blocked_item_sold: the item.'}
-                        quantity: {type: integer, description: 'blocked_item_sold: the units sold, net of voids.'}
+                        quantity:
+                          {
+                            type: integer,
+                            format: int64,
+                            description: 'blocked_item_sold: the units sold, net of voids.',
+                          }
                         stores:
                           type: array
                           items: {type: integer}
                           description: The stores that accepted a duplicate, before and after the restore.
-                        points: {type: integer, description: 'The parked points, or those reversed in excess.'}
+                        points:
+                          {type: integer, format: int64, description: 'The parked points, or those reversed in excess.'}
                         original:
                           {type: object, description: 'excess_return: the store, till and sequence of the sale.'}
                         is_original_found: {type: boolean}
-                        restored_points: {type: integer, description: 'excess_return: points refunded in excess.'}
-                        gift_card_amount: {type: integer, description: 'excess_return: money refunded in excess.'}
+                        restored_points:
+                          {type: integer, format: int64, description: 'excess_return: points refunded in excess.'}
+                        gift_card_amount:
+                          {type: integer, format: int64, description: 'excess_return: money refunded in excess.'}
                         lines: {type: array, description: 'excess_return: each sku and its excess quantity.'}
                         reversals:
                           {type: array, description: 'excess_return: the store, till, sequence and type of each.'}
                         store: {type: integer, description: The store whose operations are concerned.}
-                        after_position: {type: integer, description: The range of operations follows this position.}
-                        last_position: {type: integer, description: The end of that range.}
-                        archived_position: {type: integer, description: The end of the history before the gap.}
-                        merged_position: {type: integer, description: Balances include the lost operations up to here.}
-                        restart_position: {type: integer, description: The history continues after this position.}
+                        after_position:
+                          {type: integer, format: int64, description: The range of operations follows this position.}
+                        last_position: {type: integer, format: int64, description: The end of that range.}
+                        archived_position:
+                          {type: integer, format: int64, description: The end of the history before the gap.}
+                        merged_position:
+                          {type: integer, format: int64, description: Balances include the lost operations up to here.}
+                        restart_position:
+                          {type: integer, format: int64, description: The history continues after this position.}
                         is_booked: {type: boolean}
                         recorded_at: {type: string, format: date-time}
         default: {$ref: '#/components/responses/Problem'}
@@ -1641,7 +1656,7 @@ components:
       content:
         application/json:
           schema:
-            $ref: '#/components/schemas/Page'
+            allOf: [$ref: '#/components/schemas/Page']
             required: [entries, cursor]
             properties:
               entries: {type: array, items: {$ref: '#/components/schemas/FeedEntry'}}
@@ -1698,12 +1713,12 @@ components:
     AccountNumber: {type: string, pattern: '^[0-9]{1,19}$'}
     GiftCardCode: {type: string, minLength: 1, maxLength: 64}
     Till:
-      type: [string, integer]
+      type: string
       minLength: 1
       maxLength: 64
-      description: '`7` and `"7"` are the same till. Responses give it as text.'
-    Mode: {enum: [connected, partitioned, recovery]}
-    Unit: {enum: [each, gram]}
+      description: 'A store also accepts the integer `7` for `"7"`.'
+    Mode: {type: string, enum: [connected, partitioned, recovery]}
+    Unit: {type: string, enum: [each, gram]}
     SliceDigest:
       type: object
       description: A fingerprint of one store's slices of one shard's keys, at one position and directive.
@@ -1711,17 +1726,20 @@ components:
       properties:
         store: {type: integer}
         shard: {type: integer}
-        position: {type: integer}
-        applied_directive: {type: integer}
+        position: {type: integer, format: int64}
+        applied_directive: {type: integer, format: int64}
         digest: {type: integer, format: int64}
     CompleteThrough:
-      $ref: '#/components/schemas/Count'
+      type: integer
+      format: int64
+      minimum: 0
       description: The store's position up to which this response is complete.
     Lines:
       type: array
       maxItems: 1000
       description: A sku may repeat. May be empty only if the operation moves points or a gift card's balance.
       items:
+        title: Line
         type: object
         additionalProperties: false
         required: [sku, quantity]
@@ -1733,6 +1751,7 @@ components:
       type: array
       maxItems: 1000
       items:
+        title: StockLine
         type: object
         additionalProperties: false
         required: [sku, quantity]
@@ -1748,6 +1767,7 @@ components:
         code: {$ref: '#/components/schemas/GiftCardCode'}
         amount: {$ref: '#/components/schemas/Quantity'}
     ShortageCause:
+      type: string
       enum: [exhausted, partitioned, borrow_timeout, held_elsewhere]
       description: |
         The chain lacks the quantity; the store is cut off; the hub did not answer in time; or an unreachable store holds
@@ -1759,13 +1779,13 @@ components:
         till: {$ref: '#/components/schemas/Till'}
         sequence: {$ref: '#/components/schemas/Count'}
     Write:
-      $ref: '#/components/schemas/Identity'
+      allOf: [$ref: '#/components/schemas/Identity']
       properties:
         reference: {type: string, maxLength: 256, description: Stored and returned.}
         business_date: {type: string, maxLength: 256, description: Stored and returned., examples: ['2027-01-31']}
 
     SaleRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [lines]
       properties:
@@ -1779,13 +1799,13 @@ components:
           default: false
           description: Books the units that the store cannot obtain as found stock, within `found_limit`.
     VoidRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [original]
       properties:
-        original: {$ref: '#/components/schemas/Identity', unevaluatedProperties: false}
+        original: {allOf: [$ref: '#/components/schemas/Identity'], unevaluatedProperties: false}
     ReturnRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       description: '`restore_points` and `gift_card` refund what `original` paid in those ways, and require it.'
       unevaluatedProperties: false
       required: [lines]
@@ -1797,49 +1817,50 @@ components:
         gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
         restock: {type: boolean, default: true}
         original:
-          $ref: '#/components/schemas/Identity'
+          allOf: [$ref: '#/components/schemas/Identity']
           unevaluatedProperties: false
           required: [store]
           properties:
             store: {$ref: '#/components/schemas/Store'}
     DeliveryRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
         reason:
+          type: string
           enum: [delivery, found, transfer]
           default: delivery
           description: '`found` is for goods on the shelf that the ledger lacks, and is refused while partitioned.'
     WriteOffRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
-        reason: {enum: [write_off, transfer], default: write_off}
+        reason: {type: string, enum: [write_off, transfer], default: write_off}
     CountRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       description: Each `quantity` is what lies in the store, and may be 0. An item may appear only once.
       unevaluatedProperties: false
       required: [lines]
       properties:
         lines: {$ref: '#/components/schemas/StockLines'}
     AccountSignupRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [account]
       properties:
         account: {$ref: '#/components/schemas/AccountNumber'}
     GiftCardIssueRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [amount]
       properties:
         amount: {$ref: '#/components/schemas/Quantity'}
     SupplierChargeRequest:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       unevaluatedProperties: false
       required: [supplier, amount]
       properties:
@@ -1848,7 +1869,8 @@ components:
     PrefetchRequest:
       type: object
       additionalProperties: false
-      anyOf: [{required: [lines]}, {required: [account]}]
+      description: Requires `lines`, `account` or both.
+      not: {properties: {lines: false, account: false}}
       properties:
         lines: {$ref: '#/components/schemas/Lines'}
         account: {$ref: '#/components/schemas/AccountNumber'}
@@ -1856,14 +1878,18 @@ components:
         sequence: {$ref: '#/components/schemas/Count', description: Ignored.}
 
     Receipt:
-      $ref: '#/components/schemas/Write'
+      allOf: [$ref: '#/components/schemas/Write']
       description: |
         A sale with `goods_in_hand` has `found_lines`, which may be empty. A delivery has `pending_lines` if the store did
         not know some skus. Those move no stock: each becomes a later delivery by the till `escrow:pending-delivery`.
       required: [store, type, position, recorded_at, mode]
       properties:
         store: {$ref: '#/components/schemas/Store'}
-        type: {enum: [sale, void, return, delivery, write_off, count, account_signup, gift_card_issue, supplier_charge]}
+        type:
+          {
+            type: string,
+            enum: [sale, void, return, delivery, write_off, count, account_signup, gift_card_issue, supplier_charge],
+          }
         position: {$ref: '#/components/schemas/Count', description: The index in the store's event log.}
         recorded_at: {type: string, format: date-time}
         mode: {$ref: '#/components/schemas/Mode'}
@@ -1871,7 +1897,7 @@ components:
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
     RecordedOperation:
-      $ref: '#/components/schemas/Receipt'
+      allOf: [$ref: '#/components/schemas/Receipt']
       description: A receipt with the fields of its request.
       properties:
         lines: {$ref: '#/components/schemas/StockLines'}
@@ -1888,7 +1914,7 @@ components:
         detail: {type: string}
         field: {type: string, description: 'The offending field, such as `lines[2].quantity`.'}
     Refusal:
-      $ref: '#/components/schemas/Problem'
+      allOf: [$ref: '#/components/schemas/Problem']
       required: [mode]
       properties:
         code:
@@ -2004,7 +2030,7 @@ components:
       type: object
       required: [kind, balance, debt, held]
       properties:
-        kind: {enum: [account, gift_card]}
+        kind: {type: string, enum: [account, gift_card]}
         account: {$ref: '#/components/schemas/AccountNumber'}
         gift_card_id: {type: string, description: A serial number of the card. It says nothing about the code.}
         balance: {$ref: '#/components/schemas/Count'}
@@ -2025,18 +2051,36 @@ components:
       required: [id, type, data]
       properties:
         id: {type: string, description: Unique and the same at every hub.}
-        type: {enum: [operation, import, adjustment, compensation, pruned_history]}
+        type: {type: string, enum: [operation, import, adjustment, compensation, pruned_history]}
         recorded_at: {type: string, format: date-time}
         data:
           anyOf:
             - $ref: '#/components/schemas/Compensation'
             - $ref: '#/components/schemas/RecordedOperation'
-            - {type: object, title: pruned_history, required: [store, after_position, last_position]}
-            - {type: object, title: import, required: [subject, row_count, total_quantity]}
+            - type: object
+              title: pruned_history
+              required: [store, after_position, last_position]
+              properties:
+                store: {$ref: '#/components/schemas/Store'}
+                after_position: {$ref: '#/components/schemas/Count'}
+                last_position: {$ref: '#/components/schemas/Count'}
+            - type: object
+              title: import_summary
+              required: [subject, row_count, total_quantity]
+              properties:
+                subject: {type: string}
+                row_count: {$ref: '#/components/schemas/Count'}
+                total_quantity: {type: integer, format: int64}
             - type: object
               title: adjustment
               description: With `store`, the effect of that store's `count` or `found_cancelled`, which is the reason.
               required: [sku, quantity, reason, idempotency_key]
+              properties:
+                sku: {$ref: '#/components/schemas/Sku'}
+                quantity: {type: integer, format: int64}
+                reason: {type: string}
+                idempotency_key: {type: string}
+                store: {$ref: '#/components/schemas/Store'}
     ProductRow:
       type: object
       required: [sku, name, unit, stock]
@@ -2123,7 +2167,7 @@ components:
         roaming_allowance_cap:
           $ref: '#/components/schemas/Points'
           description: The most points of one account that a partitioned store may spend without an exclusive slice.
-        reclaim_policy: {enum: [full, none, forecast]}
+        reclaim_policy: {type: string, enum: [full, none, forecast]}
         store_memory_limit_bytes:
           {type: integer, minimum: 1048576, description: The most memory that one store can make one shard use.}
         shard_memory_limit_bytes:
@@ -2158,7 +2202,7 @@ components:
       required: [id, kind, store, epoch, quantity, action, recorded_at]
       properties:
         id: {type: [integer, string]}
-        kind: {enum: [stock, points, gift_card]}
+        kind: {type: string, enum: [stock, points, gift_card]}
         gift_card_id: {type: string, description: A card is overdrawn only after a forced retirement or a hub restore.}
         sku: {$ref: '#/components/schemas/Sku'}
         account: {$ref: '#/components/schemas/AccountNumber'}
@@ -2173,8 +2217,8 @@ components:
       properties:
         id: {type: [integer, string]}
         store: {$ref: '#/components/schemas/Store'}
-        state: {enum: [pending, done, failed, in_doubt]}
-        type: {enum: [supplier_charge, compensation_notice]}
+        state: {type: string, enum: [pending, done, failed, in_doubt]}
+        type: {type: string, enum: [supplier_charge, compensation_notice]}
         compensation: {$ref: '#/components/schemas/Compensation'}
         recorded_at: {type: string, format: date-time}
         idempotency_key: {type: string, description: The header of every attempt.}
