@@ -53,6 +53,24 @@ class BorrowingTest {
     }
 
     @Test
+    void aBacklogDoesNotMakeAnImportedItemLookScarce() {
+        long key = chain.importItem(600_000);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+        for (int i = 0; i < 30; i++) {
+            second.spend(key, 1);
+            chain.runUntilConverged();
+        }
+        first.spend(key, 100_000);
+
+        chain.healStore(first);
+        chain.runUntilConverged();
+
+        // The demand-weighted target of a store without sales. A scarce item has 49,997 units in all slices together.
+        assertThat(third.getSlice(key)).isEqualTo(114_255);
+    }
+
+    @Test
     void oneStoreSellsTheWholeStockWhereverItLies() {
         long key = chain.addEvenlySplitItem(30);
 

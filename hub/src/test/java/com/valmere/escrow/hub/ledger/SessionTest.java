@@ -138,6 +138,24 @@ class SessionTest {
     }
 
     @Test
+    void aRefillOfImportedStockThatTheFenceCancelsIsNotHeldTwice() {
+        long emptiedKey = chain.importItem(1_000);
+        chain.runUntilConverged();
+        store.spend(emptiedKey, store.getSlice(emptiedKey));
+        chain.mergeReport(store.createReport(Integer.MAX_VALUE));
+        assertThat(chain.getItem(emptiedKey).getHeld()).isEqualTo(485 + 30);
+        chain.cutStore(store);
+        assertThat(store.getSlice(emptiedKey)).isZero();
+
+        chain.healStore(store);
+
+        // The rebalancer has moved both slices to their demand-weighted targets.
+        assertThat(store.getSlice(emptiedKey)).isEqualTo(414);
+        assertThat(chain.getStore(2).getSlice(emptiedKey)).isEqualTo(84);
+        assertThat(chain.getItem(emptiedKey).getHeld()).isEqualTo(414 + 84);
+    }
+
+    @Test
     void pointsOfAnUnknownAccountAreParkedUntilItSignsUp() {
         LedgerQuery listParked = LedgerQuery.newBuilder()
                 .setListParkedAccounts(ModelChain.FIRST_PAGE)
