@@ -87,7 +87,7 @@ eight gets an eighth of the sales, items and accounts, rather than an eighth of 
 Two versions gave wrong figures with no error. One ignored the slices in catalogue pages, and sold nothing. The next skipped the sales
 of a late timer, and offered half the load on a busy machine. A run without a sale now fails, and every run reports its driver's lag.
 
-## Open: a full shard's storm did not finish
+## A full shard's storm did not finish
 
 `bench hub --stores 1800 --shards 1 --load-divisor 8` ran once, before the archive had its own loop. Eight minutes after the heal, with
 the killed leader still down, all 1,800 stores were connected and the shard had expired only the 300 that were cut off. But about 200 of the 300
@@ -99,3 +99,23 @@ calm seconds. A store that falls behind its gateway's merged segments needs the 
 would raise round trips, and `FetchWindow` then shrinks the transfer of history to its minimum. The run is harsher than a real chain: that
 gateway had 1,200 stores instead of 150, all links shared one proxy, and an emulated store asks for more pages even after a
 response that did not advance its cursor.
+
+### On twelve machines
+
+`bench hub --stores 1800 --drivers 6` with 8 shards confirmed the suspect. One run each:
+
+| | Allowances fetched, per 300 stores | Balances, s | History, s |
+|---|---|---|---|
+| No limit (3601216) | 3.6 to 28 GB | 27 to 46 at three drivers | 24, 29 and 161; three drivers were stopped after about 170 |
+| 1 Gbit/s a hub, and an emulated store that asks again only after progress | 1.0 to 2.1 GB | 39 to 43 | 19 to 25 |
+
+The two changes went in together. Realistic balances are mostly below the cap, so nearly every sale of a storm changes an allowance. How long
+the stores then need to catch up was not measured.
+
+The balances took three times the 15 s of the first release, which had plentiful stock, a quarter of the items, no history, and nine hub VMs in place of six. The
+ledger alone needs under 3 s of CPU for the merge, so the time is elsewhere. The logs and one profile point to these:
+
+- Recoveries lapsed 7,007 times, three times for each recovering session. Each fence cancels the session's directives, and repeats their work.
+- Whole hub processes stalled for over a second, at peak too. Collections are the suspect; no GC log was on.
+- Leaders handed over because they were "slower than their followers" while all three nodes were merely busy, twice within 2 s of taking over.
+- Rebalancing passes were 43% of a follower's ledger loop at peak.
