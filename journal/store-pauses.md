@@ -26,9 +26,38 @@ The concurrent collectors miss the CPU goal of 3 ms. Outside the window, G1's lo
 A saturated G1 leader grew to 350 to 470 MiB, which a fixed young generation cannot use. `GCTimeRatio=0` was meant to stop that, and
 gave 570 to 640. Expanding one region at a time gave 256 MiB, in one run on a shared machine.
 
-**Saturation on all cores of a quiet machine is not measured.** On the shared one, one run each gave 36,500 sales/s with a longest wait of 39 ms,
+Saturated on all cores of the shared machine, one run each gave 36,500 sales/s with a longest wait of 39 ms,
 against 28,300 and 294 ms before, under a higher load average. The leader spent 12% of that time in pauses, so a loss is likely.
 Regions of 4 MiB in place of 2, which all runs above had, then cut its concurrent collections from 35 to 3 (30,200 sales/s, 179 MiB at 33/s).
+
+## Before and after, on 32 cores
+
+`bench store --warmup-s 15 --duration-s 30 --saturated-s 6 --peers postgres`, with `--stock plentiful` at 99cb0b4. The commits ran
+alternately, 4a6757b first, on a 32-core AMD EPYC VM that ran nothing else. No run had an error. The host was contended in two
+consecutive runs, as the second row shows. The figures compare all changes between the commits, not the collector alone.
+
+| Each run | 4a6757b | 99cb0b4 |
+|---|---|---|
+| Seed | 954024341, 319803250, 961776675 | 734845811, 926797045, 455626560 |
+| The VM's wait for host CPUs, s | 2, 2, **215** | 2, **380**, 3 |
+| p50 at 33 sales/s, ms | 1.4, 1.5, 2.4 | 1.5, 1.6, 1.7 |
+| p99, ms | 3.6, 3.8, 8.2 | 2.9, 3.7, 3.2 |
+| PostgreSQL's p99, ms | 3.5, 3.5, 5.8 | 3.4, 9.2, 3.8 |
+| The floor's p99, ms | 1.5, 1.5, 4.7 | 1.8, 19.3, 4.1 |
+| Longest wait, ms | 26.6, 80.3, 11.0 | 6.1, 8.0, 5.8 |
+| CPU a sale, ms | 2.2, 2.2, 3.2 | 2.2, 2.2, 2.5 |
+| PSS, MiB | 105, 106, 105 | 189, 189, 185 |
+| Saturated, sales/s | 66,018, 73,423, 39,504 | 59,919, 16,376, 47,444 |
+| PostgreSQL saturated, sales/s | 6,704, 7,728, 8,250 | 8,010, 4,231, 7,921 |
+| Saturated p99, ms | 11.2, 8.2, 19.6 | 10.9, 40.0, 17.2 |
+| Saturated longest wait, ms | 282, 243, 233 | 143, 66, 142 |
+| Saturated CPU a sale, ms | 0.094, 0.085, 0.124 | 0.099, 0.183, 0.120 |
+| Saturated PSS, MiB | 632, 632, 609 | 363, 228, 329 |
+
+No long pause remains in these windows at the real rate. Without contention, the p99 fell from 1.02 and 1.08 times PostgreSQL's to
+0.84 and 0.86, which misses the goal of 0.75. **The saturated rate fell**, by 28% at the median and by 23% in the mean of the
+uncontended runs, against a goal of no loss. The comparison above attributes about a tenth to G1. The rest was not traced, and may
+include noise: the floor was slow in the last run too.
 
 ## Interference
 
