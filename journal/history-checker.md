@@ -39,3 +39,29 @@ The feed, item edits and long backlogs showed no defect in 13 runs at five commi
 backlog of 120,000 sales. The 60 s of a wait start when a round's last fault has ended, which includes restarting the killed
 nodes. At a load average of 85, restarting took up to 65 s, so such a run does not show P5's time from the heal. The two backlog runs at
 `8f3e1c9` do: 13.6 s and 11.7 s.
+
+## Earlier results
+
+Four `local` runs at commit `a4a42fb` (seeds 560 to 563; 2 or 3 stores, 2 or 3 shards, two at a time on a shared 32-core
+machine) had no violation. They injected 34 link faults, 67 store faults and 42 shard faults, with every kind at least once,
+and had 381,655 accepted operations and 442 compensations. Seeds 560 and 563 had a backlog of 120,000 sales, which every hub
+had merged and archived within 16 s of the heal.
+
+| P1 | P2 | P3 | P4 | P5 | S3 | Replay | Refusals | Balances | Gift cards | Feed | Item edits |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2,699,582 | 108,307 | 12,607 | 52,864 | 558,470 | 154 | 37,616 | 354,893 | 286,054 | 7,958 | 1,533,178 | 14,795 |
+
+Each figure counts checked facts, such as one operation at one hub. Two more runs at commit `1493c61` (seeds 566, with that
+backlog, and 567) had no violation either.
+
+With the checks of stock records, two runs (seed 22 at `91721d1`, seed 25 at `41857b4`) had 27 faults, 45,735 accepted
+operations and no violation. In eight `--disasters` runs at commits `8c8f942` to `41857b4` (seeds 16 to 21, 23 and 24), every
+acknowledged operation was in the history once. Seven of them failed on other checks:
+
+| Violation at those commits | Seeds |
+|---|---|
+| A store that is retired as lost stays in the feed's `lagging_stores`. | 17 to 20, 23 |
+| Its pending delivery lines are never booked. | 17, 19 |
+| After a restore of the hubs, the feed repeats salvaged operations under new ids. | 17, 21, 23, 24 |
+
+All three are fixed: seeds 11 and 17 pass.
