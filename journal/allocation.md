@@ -60,6 +60,10 @@ With margins of up to 12 units, and wrong records loaded by `import stock`. No r
 The model had suggested six units and a proportional rest. Six misses the goal for exact records, because it takes units from
 stores that do have them. The proportional rest gained nothing over the water-filling that margins need anyway.
 
+On five new seeds the chosen policy borrowed 1.04% with wrong records, against a goal of 1% and the 0.7% of a model with instant rebalancing and no cut. With
+no store cut it borrows 0.81%, so two thirds of the distance comes from the cut. Over seeds 1 to 3, recalling below five sixths of the plan lowered 0.94% to 0.88%,
+and doubled the grants and recalls. The hubs are the bottleneck, so that was not taken.
+
 ### Margins
 
 | Largest margin | Falsely refused in the cut, wrong records | Oversold units | Hub work |
