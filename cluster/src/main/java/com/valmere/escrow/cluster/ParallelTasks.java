@@ -10,14 +10,18 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Runs blocking calls on a bounded number of virtual threads. The first failure, in input order, cancels the rest. */
+/**
+ * Runs blocking calls on a bounded number of threads. The first failure, in input order, cancels the rest.
+ *
+ * <p>Virtual threads can deadlock here: those that wait for one class to load pin every carrier thread.
+ */
 public final class ParallelTasks {
     private ParallelTasks() {}
 
     /** Starts the tasks in the order of {@code inputs}, and returns their results in that order. */
     public static <T, R> List<R> mapAll(Collection<T> inputs, int threadCount, Function<T, R> task) {
-        try (ExecutorService executor =
-                Executors.newFixedThreadPool(threadCount, Thread.ofVirtual().factory())) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().factory())) {
             List<Future<R>> futures = inputs.stream()
                     .map(input -> executor.submit(() -> task.apply(input)))
                     .toList();
