@@ -35,7 +35,8 @@ MicroRaft keeps what safety rests on: voting, log matching, the commit rule and 
 | Has one append in flight to each follower | A sale waits for the round trip of the one before it | `AppendSender` sends all appends. See [commit-path.md](commit-path.md). |
 | Heartbeats in whole seconds | | See [failover.md](failover.md). |
 
-The price is the use of `io.microraft.impl` in `Consensus`, `AppendSender` and `LoopExecutor`, so an upgrade needs the simulation.
+The price is the use of `io.microraft.impl`. Five classes once imported it; now only `RaftInternals` does, and
+`MicroRaftContractTest` pins the behaviour that its callers rely on. An upgrade needs that test and the simulation.
 
 ## The log
 

@@ -3,14 +3,14 @@ package com.valmere.escrow.replication.raft;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.microraft.RaftInternals;
+import com.valmere.escrow.replication.microraft.RaftInternals.FollowerProgress;
+import com.valmere.escrow.replication.microraft.RaftInternals.Leadership;
 import com.valmere.escrow.replication.wire.Append;
 import com.valmere.escrow.replication.wire.Candidacy;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +33,7 @@ final class AppendSender {
     /** What the leader knows of a follower in its term, beyond MicroRaft's indexes. */
     private static final class Follower {
         final NodeId id;
-        final FollowerState state;
+        final FollowerProgress progress;
         final AppendWindow window;
         long nextHeartbeatTimeMs = Long.MIN_VALUE;
         long sentCommitIndex;
@@ -46,22 +46,22 @@ final class AppendSender {
         RaftEnvelope lastResponse = RaftEnvelope.getDefaultInstance();
         long lastResponseTimeMs = Long.MIN_VALUE;
 
-        Follower(NodeId id, FollowerState state, int maxAppendCount) {
-            this.id = id;
-            this.state = state;
-            this.window = new AppendWindow(maxAppendCount, state.nextIndex() - 1);
+        Follower(FollowerProgress progress, int maxAppendCount) {
+            this.id = Member.toNodeId(progress.getEndpoint());
+            this.progress = progress;
+            this.window = new AppendWindow(maxAppendCount, progress.getNextIndex() - 1);
         }
     }
 
     private final EventLoop loop;
     private final RaftSettings settings;
     private final RaftLog log;
-    private final RaftNodeImpl node;
+    private final RaftInternals internals;
     private final LoopExecutor executor;
     private final BiConsumer<NodeId, RaftEnvelope.Builder> output;
     private final LongConsumer delayListener;
     private List<Follower> followers = List.of();
-    private @Nullable LeaderState leaderState;
+    private @Nullable Leadership leadership;
     private EventLoop.@Nullable Timer heartbeatTimer;
     private long lastUnreadableIndex;
 
@@ -70,14 +70,14 @@ final class AppendSender {
             EventLoop loop,
             RaftSettings settings,
             RaftLog log,
-            RaftNodeImpl node,
+            RaftInternals internals,
             LoopExecutor executor,
             BiConsumer<NodeId, RaftEnvelope.Builder> output,
             LongConsumer delayListener) {
         this.loop = loop;
         this.settings = settings;
         this.log = log;
-        this.node = node;
+        this.internals = internals;
         this.executor = executor;
         this.output = output;
         this.delayListener = delayListener;
@@ -85,10 +85,10 @@ final class AppendSender {
 
     /** Sends each follower what it lacks, as far as its window allows. Call it after every change of Raft's state. */
     void sendDueAppends() throws IOException {
-        LeaderState currentState = node.state().leaderState();
-        if (!Objects.equals(currentState, leaderState)) {
-            leaderState = currentState;
-            followers = currentState == null ? List.of() : createFollowers(currentState);
+        Leadership current = internals.getLeadership();
+        if (!Objects.equals(current, leadership)) {
+            leadership = current;
+            followers = current == null ? List.of() : createFollowers(current);
         }
         for (Follower follower : followers) {
             if (!follower.window.isOpen()) {
@@ -116,9 +116,7 @@ final class AppendSender {
             follower.window.handleAcceptance(response.getAppendAccepted());
         } else if (follower.window.handleRejection(response.getAppendRejected())) {
             // A follower that has lost its disk matches less than it has acknowledged.
-            long matchIndex = response.getAppendRejected().getMatchIndex();
-            follower.state.matchIndex(Math.min(follower.state.matchIndex(), matchIndex));
-            follower.state.nextIndex(Math.min(follower.state.nextIndex(), matchIndex + 1));
+            follower.progress.rewindTo(response.getAppendRejected().getMatchIndex());
         }
     }
 
@@ -163,10 +161,10 @@ final class AppendSender {
      */
     long getAnnouncedCommitIndex() {
         long commitIndex = log.getCommitIndex();
-        LeaderState state = node.state().leaderState();
+        Leadership current = internals.getLeadership();
         // Counting copies does not commit an entry of an earlier term, and a follower may accept only such entries.
-        return settings.isCommitBroadcast() && state != null && log.getEntryTerm(commitIndex) == log.getTerm()
-                ? Math.max(commitIndex, state.flushedLogIndex())
+        return settings.isCommitBroadcast() && current != null && log.getEntryTerm(commitIndex) == log.getTerm()
+                ? Math.max(commitIndex, current.getFlushedIndex())
                 : commitIndex;
     }
 
@@ -174,7 +172,7 @@ final class AppendSender {
     long getRetainedIndex() {
         return followers.stream()
                 .filter(this::isResponsive)
-                .mapToLong(follower -> follower.state.nextIndex() - 1)
+                .mapToLong(follower -> follower.progress.getNextIndex() - 1)
                 .filter(index -> index >= getFirstPreviousIndex())
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -192,7 +190,7 @@ final class AppendSender {
                 .anyMatch(follower -> follower.id.equals(member)
                         && isSuitable(follower, syncTimeMs)
                         && follower.lastResponse.hasAppendAccepted()
-                        && follower.state.matchIndex()
+                        && follower.progress.getMatchIndex()
                                 >= log.getCommitIndex()
                                         - (follower.lastResponseTimeMs >= recentTimeMs
                                                 ? settings.maxInFlightEntryCount()
@@ -216,7 +214,7 @@ final class AppendSender {
         for (Follower follower : followers) {
             if (mayLead(follower)
                     && isEligible.test(follower.id)
-                    && follower.state.matchIndex() == log.getLastIndex()
+                    && follower.progress.getMatchIndex() == log.getLastIndex()
                     && (successor == null || follower.lastResponseTimeMs > successor.lastResponseTimeMs)) {
                 successor = follower;
             }
@@ -224,10 +222,9 @@ final class AppendSender {
         return successor;
     }
 
-    private List<Follower> createFollowers(LeaderState state) {
-        return node.state().remoteMembers().stream()
-                .map(member -> new Follower(
-                        Member.toNodeId(member), state.getFollowerState(member), settings.maxInFlightEntryCount()))
+    private List<Follower> createFollowers(Leadership current) {
+        return current.getFollowers().stream()
+                .map(progress -> new Follower(progress, settings.maxInFlightEntryCount()))
                 .toList();
     }
 
@@ -322,7 +319,7 @@ final class AppendSender {
     }
 
     private void sendDueHeartbeats() {
-        if (leaderState != null) {
+        if (leadership != null) {
             for (Follower follower : followers) {
                 if (isHeartbeatDue(follower)) {
                     sendHeartbeat(follower);
@@ -338,7 +335,7 @@ final class AppendSender {
     }
 
     private boolean isLagging(Follower follower) {
-        return follower.state.matchIndex() < log.getCommitIndex();
+        return follower.progress.getMatchIndex() < log.getCommitIndex();
     }
 
     private boolean isResponsive(Follower follower) {
@@ -360,11 +357,11 @@ final class AppendSender {
     }
 
     private RaftEnvelope.Builder createEnvelope() {
-        return RaftEnvelope.newBuilder().setTerm(node.state().term());
+        return RaftEnvelope.newBuilder().setTerm(internals.getTerm());
     }
 
     private long getQuerySequence() {
-        return node.state().leaderState().querySequenceNumber(true);
+        return Objects.requireNonNull(internals.getLeadership()).getQuerySequence();
     }
 
     private Follower getFollower(NodeId id) {

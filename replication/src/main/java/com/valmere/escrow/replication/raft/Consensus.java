@@ -5,6 +5,7 @@ import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.Lineage;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.microraft.RaftInternals;
 import com.valmere.escrow.replication.wire.Append;
 import com.valmere.escrow.replication.wire.Entry;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
@@ -12,21 +13,16 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
-import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
@@ -79,7 +75,8 @@ public final class Consensus {
     private final LogAdapter logAdapter;
     private final LoopExecutor executor;
     private final RaftClock clock;
-    private final RaftNodeImpl node;
+    private final RaftNode node;
+    private final RaftInternals internals;
     private final AppendSender appendSender;
     private final LeaderFlusher leaderFlusher;
     private final CommitRecorder commitRecorder;
@@ -99,7 +96,7 @@ public final class Consensus {
         logAdapter = new LogAdapter(context, log, syncDurations);
         executor = new LoopExecutor(context.loop(), this::finishTask);
         clock = new RaftClock(context.loop(), quorumTimeoutSeconds * 1000);
-        node = (RaftNodeImpl) RaftNode.newBuilder()
+        node = RaftNode.newBuilder()
                 .setGroupId(MessageCodec.GROUP_ID)
                 .setConfig(RaftConfig.newBuilder()
                         .setLeaderElectionTimeoutMillis(settings.leaderTimeoutMs() / 4)
@@ -110,7 +107,7 @@ public final class Consensus {
                         .setTransferSnapshotsFromFollowersEnabled(false)
                         .setRaftNodeReportPublishPeriodSecs(REPORT_INTERVAL_SECONDS)
                         .build())
-                .setRestoredState(logAdapter.createRestoredState(MessageCodec.MODELS))
+                .setRestoredState(logAdapter.createRestoredState(RaftInternals.MODELS))
                 .setStore(logAdapter)
                 .setStateMachine(new EmptyStateMachine(log, this::createRangeId))
                 .setTransport(new Outbox())
@@ -118,9 +115,10 @@ public final class Consensus {
                 .setClock(clock)
                 .setRandom(new Random(context.random().nextLong()))
                 .build();
+        internals = new RaftInternals(node);
         appendSender = new AppendSender(
-                context.loop(), settings, log, node, executor, this::sendEnvelope, this::checkLeaderDelay);
-        leaderFlusher = new LeaderFlusher(context.loop(), settings, log, logAdapter, node, executor);
+                context.loop(), settings, log, internals, executor, this::sendEnvelope, this::checkLeaderDelay);
+        leaderFlusher = new LeaderFlusher(context.loop(), settings, log, logAdapter, internals, executor);
         commitRecorder = new CommitRecorder(context, settings, log, executor, appendSender);
         failureDetector = new FailureDetector(context.id(), context.loop(), settings, executor, this::startCampaign);
     }
@@ -136,11 +134,11 @@ public final class Consensus {
 
     /** Returns whether this node was elected, although it may not have committed an entry yet. */
     public boolean isElected() {
-        return node.state().role() == RaftRole.LEADER;
+        return internals.getLeadership() != null;
     }
 
     public @Nullable NodeId getLeader() {
-        RaftEndpoint leader = node.state().leader();
+        RaftEndpoint leader = internals.getLeader();
         return leader == null ? null : Member.toNodeId(leader);
     }
 
@@ -180,8 +178,7 @@ public final class Consensus {
     /** Returns the highest index that any member may have applied, once a quorum has confirmed that this node leads. */
     public CompletableFuture<Long> confirmCommitIndex() {
         long commitIndex = appendSender.getAnnouncedCommitIndex();
-        CompletableFuture<?> query =
-                node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        CompletableFuture<?> query = internals.confirmLeadership();
         IoTask.runOrHalt(context.loop(), appendSender::sendDueAppends);
         return query.handleAsync(
                 (_, failure) -> {
@@ -258,8 +255,7 @@ public final class Consensus {
         node.handle(message);
         if (envelope.hasPreVoteGranted() && envelope.getTerm() > log.getTerm() + 1 && getLeader() == null) {
             // MicroRaft ignores this term. The node with the longer log could then never reach the other's term.
-            node.toFollower(envelope.getTerm());
-            node.runPreVote();
+            internals.restartPreVote(envelope.getTerm());
         } else if (isLeaderSuspected
                 && envelope.hasPreVoteRequest()
                 && envelope.getPreVoteRequest().getLastIndex() < log.getLastIndex()) {
@@ -287,10 +283,9 @@ public final class Consensus {
     }
 
     private void startCampaign() {
-        if (node.state().role() == RaftRole.FOLLOWER && node.state().preCandidateState() == null) {
+        if (internals.canStartPreVote()) {
             clock.skipLeaderTimeout();
-            node.leader(null);
-            node.runPreVote();
+            internals.startPreVote();
         }
     }
 
@@ -298,7 +293,7 @@ public final class Consensus {
         if (node.getStatus() == RaftNodeStatus.TERMINATED) {
             throw new IllegalStateException("MicroRaft has terminated after a fatal failure");
         }
-        if (node.state().leader() != null) {
+        if (internals.getLeader() != null) {
             executor.resetElectionBackoff();
         }
         appendSender.sendDueAppends();

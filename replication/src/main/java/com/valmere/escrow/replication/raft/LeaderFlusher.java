@@ -2,9 +2,9 @@ package com.valmere.escrow.replication.raft;
 
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.microraft.RaftInternals;
+import com.valmere.escrow.replication.microraft.RaftInternals.Leadership;
 import com.valmere.escrow.runtime.EventLoop;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.LeaderState;
 import java.io.IOException;
 
 /**
@@ -22,7 +22,7 @@ final class LeaderFlusher {
     private final RaftSettings settings;
     private final RaftLog log;
     private final LogAdapter logAdapter;
-    private final RaftNodeImpl node;
+    private final RaftInternals internals;
     private final LoopExecutor executor;
     private boolean isRunning;
     private long startTimeMs;
@@ -32,13 +32,13 @@ final class LeaderFlusher {
             RaftSettings settings,
             RaftLog log,
             LogAdapter logAdapter,
-            RaftNodeImpl node,
+            RaftInternals internals,
             LoopExecutor executor) {
         this.loop = loop;
         this.settings = settings;
         this.log = log;
         this.logAdapter = logAdapter;
-        this.node = node;
+        this.internals = internals;
         this.executor = executor;
     }
 
@@ -51,9 +51,9 @@ final class LeaderFlusher {
     }
 
     void flushNewEntries() throws IOException {
-        LeaderState leaderState = node.state().leaderState();
+        Leadership leadership = internals.getLeadership();
         long index = log.getLastIndex();
-        if (leaderState == null || leaderState.flushedLogIndex() == index) {
+        if (leadership == null || leadership.getFlushedIndex() == index) {
             return;
         }
         if (isRunning) {
@@ -71,19 +71,16 @@ final class LeaderFlusher {
             // In a later task, so that the answers to the previous entry do not wait for this fsync.
             executor.executeLater(() -> {
                 logAdapter.flush();
-                finishFlush(leaderState, index);
+                finishFlush(leadership, index);
             });
         } else {
-            logAdapter.flushInBackground().thenRun(() -> executor.runTask(() -> finishFlush(leaderState, index)));
+            logAdapter.flushInBackground().thenRun(() -> executor.runTask(() -> finishFlush(leadership, index)));
         }
     }
 
-    private void finishFlush(LeaderState leaderState, long index) throws IOException {
+    private void finishFlush(Leadership leadership, long index) throws IOException {
         isRunning = false;
         log.finishFlush();
-        if (leaderState.equals(node.state().leaderState())) {
-            leaderState.flushedLogIndex(index);
-            node.tryAdvanceCommitIndex();
-        }
+        leadership.advanceFlushedIndex(index);
     }
 }

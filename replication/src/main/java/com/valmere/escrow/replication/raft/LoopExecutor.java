@@ -1,10 +1,9 @@
 package com.valmere.escrow.replication.raft;
 
 import com.valmere.escrow.replication.io.IoTask;
+import com.valmere.escrow.replication.microraft.RaftInternals;
 import com.valmere.escrow.runtime.EventLoop;
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.LeaderBackoffResetTask;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.util.concurrent.TimeUnit;
 
 /** Runs MicroRaft on the node's event loop, and reports the end of each of its tasks. */
@@ -33,12 +32,12 @@ final class LoopExecutor implements RaftNodeExecutor {
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        if (task instanceof LeaderBackoffResetTask) {
+        if (RaftInternals.isAppendRetry(task)) {
             // It would restart the sender that AppendSender replaces.
             return;
         }
         long delayMs = unit.toMillis(delay);
-        if (task instanceof LeaderElectionTimeoutTask) {
+        if (RaftInternals.isElectionTimeout(task)) {
             // With a fixed timeout, voters whose fsync takes longer would never elect anyone.
             delayMs <<= Math.min(electionCount++, MAX_ELECTION_BACKOFF_POWER);
         }

@@ -1,5 +1,7 @@
 package com.valmere.escrow.replication.raft;
 
+import static com.valmere.escrow.replication.microraft.RaftInternals.MODELS;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.wire.Append;
@@ -8,8 +10,6 @@ import com.valmere.escrow.replication.wire.Candidacy;
 import com.valmere.escrow.replication.wire.Entry;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.NodeId;
-import io.microraft.model.RaftModelFactory;
-import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -25,7 +25,6 @@ import java.util.List;
 final class MessageCodec {
     static final int VERSION = 1;
     static final String GROUP_ID = "escrow";
-    static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
     private MessageCodec() {}
 
