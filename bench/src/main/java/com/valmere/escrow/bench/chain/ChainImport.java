@@ -44,17 +44,22 @@ public final class ChainImport {
 
     /** Imports products with their unlocated stock, and accounts. Returns when connected stores hold their slices. */
     public static void importCatalog(Chain chain, List<Product> products, Members members, Consumer<String> progress) {
-        HubApi hub = new HubApi(chain, 1);
         progress.accept("Importing " + products.size() + " products and " + members.accountCount() + " accounts.");
+        importProductsAndAccounts(chain, products, members, members::getAccount);
+    }
+
+    /** The same, with other account numbers. */
+    static void importProductsAndAccounts(
+            Chain chain, List<Product> products, Members members, IntFunction<String> accountAtIndex) {
+        HubApi hub = new HubApi(chain, 1);
         importRows(hub, "products", products.size(), index -> {
             Product product = products.get(index);
             return new ProductRow(product.sku(), product.sku(), product.isWeighed() ? "gram" : "each", product.stock());
         });
-
         importRows(hub, "accounts", members.accountCount(), index -> {
             int homeStore = members.getHomeStore(index);
             return new AccountRow(
-                    members.getAccount(index),
+                    accountAtIndex.apply(index),
                     members.getPoints(index),
                     homeStore == Members.NO_HOME_STORE ? null : homeStore);
         });

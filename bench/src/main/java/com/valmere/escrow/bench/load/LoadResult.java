@@ -8,7 +8,7 @@ import java.util.List;
 /** What tills measured and were told. One thread fills a result; those of threads, loads and machines are merged. */
 public record LoadResult(
         Measurements measurements, Acknowledgements acknowledgements, StockEvents stockEvents, Errors errors) {
-    LoadResult(int productCount) {
+    public LoadResult(int productCount) {
         this(new Measurements(), new Acknowledgements(productCount), new StockEvents(), new Errors());
     }
 

@@ -75,8 +75,8 @@ public final class Restocking {
     }
 
     /** Delivers each store's lines. A line of 0 units is booked as a count, so that the store carries the item. */
-    public void deliverStock(List<Integer> stores, IntFunction<List<Line>> linesOfStore) {
-        submitToStores(stores, store -> {
+    public Acknowledgements deliverStock(List<Integer> stores, IntFunction<List<Line>> linesOfStore) {
+        return submitToStores(stores, store -> {
             List<Line> lines = linesOfStore.apply(store);
             return CompletableFuture.completedFuture(
                     createOperations(lines.stream(), lines.stream().filter(line -> line.quantity() == 0)));
@@ -114,7 +114,7 @@ public final class Restocking {
         return lines.gather(Gatherers.windowFixed(Limits.MAX_LINE_COUNT));
     }
 
-    private void submitToStores(
+    private Acknowledgements submitToStores(
             List<Integer> stores, IntFunction<CompletableFuture<List<Operation>>> operationsOfStore) {
         Acknowledgements acknowledgements = new Acknowledgements(0);
         Errors errors = new Errors();
@@ -131,6 +131,7 @@ public final class Restocking {
                     "restocking failed: " + errors.getDescriptions().getFirst());
         }
         hub.waitForReallocation();
+        return acknowledgements;
     }
 
     private CompletableFuture<Void> submitInOrder(

@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.check.Acknowledgements;
 import com.valmere.escrow.bench.check.HubCheck;
 import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
@@ -12,10 +13,10 @@ import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -27,7 +28,7 @@ public final class CheckedRun {
     private final Traffic traffic;
     private final Consumer<String> progress;
     private final ItemTotals initialTotals;
-    private final List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+    private final List<CompletableFuture<LoadResult>> loads = new CopyOnWriteArrayList<>();
 
     /** The chain must have the traffic's products and accounts already. */
     public CheckedRun(Chain chain, Traffic traffic, Consumer<String> progress) {
@@ -64,6 +65,13 @@ public final class CheckedRun {
             List<Integer> stores, Pacing pacing, Window window, boolean prefetches) {
         loads.add(new Load(traffic.forLoad(loads.size()), stores, pacing, window, prefetches).start(chain));
         return loads.getLast();
+    }
+
+    /** Has the check of the histories expect {@code operations} too. They must concern none of the traffic's products. */
+    void expectInHistories(Acknowledgements operations) {
+        LoadResult result = new LoadResult(traffic.getProducts().size());
+        result.acknowledgements().digestsByStore().putAll(operations.digestsByStore());
+        loads.add(CompletableFuture.completedFuture(result));
     }
 
     /** Returns the sum of all loads, once they have ended. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.bench.chain.Chain;
+import com.valmere.escrow.bench.chain.NewCatalog;
 import com.valmere.escrow.bench.chain.SimulatedChain;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.ResultFiles;
@@ -60,6 +61,18 @@ class SimulatedScenarioTest {
 
         assertThat(firstRun.countFalseRefusals(load).saleCount()).isEqualTo(3);
         assertThat(secondRun.countFalseExhaustedRefusals(load)).isZero();
+    }
+
+    @Test
+    void importsAndDeliveriesEndNoLease() throws IOException {
+        Figures figures = new ImportScenario(chain, SETTINGS, _ -> {})
+                .run(new NewCatalog(STORE_COUNT, 3_000, 20_000, 1), Duration.ZERO, Duration.ofSeconds(1));
+
+        assertThat(figures.getErrors().getDescriptions()).isEmpty();
+        for (String phase : List.of("import", "stock", "delivery")) {
+            assertThat(figures.getValue(phase + "_sales")).isPositive();
+            assertThat(figures.getValue(phase + "_lost_leases")).isZero();
+        }
     }
 
     @Test

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             FlashSaleCommand.class,
             FlapCommand.class,
             LongCutCommand.class,
+            ImportBenchCommand.class,
             HubBenchCommand.class,
         },
         footer = {"  escrow bench store", "  escrow bench peak --stores 12", "  escrow bench flash-sale --help"})
