@@ -37,7 +37,7 @@ final class EmulatedHistory {
     private long openPosition;
     private long position;
     private long archivedPosition;
-    private long saleCount;
+    private long operationCount;
 
     EmulatedHistory(NodeContext context) {
         this.context = context;
@@ -54,8 +54,8 @@ final class EmulatedHistory {
         return archivedPosition;
     }
 
-    long getSaleCount() {
-        return saleCount;
+    long getOperationCount() {
+        return operationCount;
     }
 
     /** Takes a position for an event that is not an operation. */
@@ -63,12 +63,17 @@ final class EmulatedHistory {
         position++;
     }
 
-    void appendSale(Operation.Sale sale, Mode mode) {
-        Identity identity = new Identity(TILLS.get((int) (saleCount % TILLS.size())), 1 + saleCount / TILLS.size());
-        saleCount++;
+    void appendOperation(Operation operation, Mode mode) {
+        Identity identity =
+                new Identity(TILLS.get((int) (operationCount % TILLS.size())), 1 + operationCount / TILLS.size());
+        operationCount++;
         position++;
         openBlock.add(new RecordedOperation(
-                position, context.loop().getWallTimeMs(), mode, new TillRequest(identity, sale, null, null), null));
+                position,
+                context.loop().getWallTimeMs(),
+                mode,
+                new TillRequest(identity, operation, null, null),
+                null));
         if (openBlock.isFull()) {
             closeBlock();
         }

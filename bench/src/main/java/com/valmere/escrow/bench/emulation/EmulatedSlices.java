@@ -55,6 +55,15 @@ final class EmulatedSlices {
         return coverage;
     }
 
+    void receiveStock(Line line) {
+        long key = line.itemKey();
+        changeStandby(key, line.quantity());
+        getSums(key).addCredited(key, line.quantity());
+        getSums(key).addRetained(key, line.quantity());
+        getSums(key).addStockChange(key, line.quantity());
+        getSums(key).markDelivered(key);
+    }
+
     /** Returns whether {@code directive} caused an event, which takes a position. */
     boolean applyDirective(int shard, Directive directive) {
         hasNewEvent = false;

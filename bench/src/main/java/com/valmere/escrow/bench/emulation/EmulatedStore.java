@@ -42,6 +42,7 @@ public final class EmulatedStore {
     private double dueSaleCount;
     private long lastSaleTimeMs;
     private long healPosition;
+    private long deliveryPosition;
     private boolean isSelling;
     private boolean isCut;
 
@@ -73,8 +74,8 @@ public final class EmulatedStore {
         return context.id().group();
     }
 
-    public long getSaleCount() {
-        return history.getSaleCount();
+    public long getOperationCount() {
+        return history.getOperationCount();
     }
 
     /** Returns whether every shard has closed the store's claims, and the store has applied its refills. */
@@ -84,6 +85,10 @@ public final class EmulatedStore {
 
     public boolean isBacklogMerged() {
         return isMerged(healPosition);
+    }
+
+    public boolean areDeliveriesMerged() {
+        return isMerged(deliveryPosition);
     }
 
     public boolean isBacklogArchived() {
@@ -129,6 +134,12 @@ public final class EmulatedStore {
         healPosition = history.getPosition();
     }
 
+    void bookDelivery(Operation.Delivery delivery) {
+        delivery.lines().forEach(slices::receiveStock);
+        history.appendOperation(delivery, Mode.CONNECTED);
+        deliveryPosition = history.getPosition();
+    }
+
     EventLoop getLoop() {
         return context.loop();
     }
@@ -169,7 +180,7 @@ public final class EmulatedStore {
     }
 
     private void appendSale(Operation.Sale sale) {
-        history.appendSale(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED);
+        history.appendOperation(sale, isCut ? Mode.PARTITIONED : Mode.CONNECTED);
         sessions.forEach(session -> session.getSums().encodeSumsIfFull());
     }
 

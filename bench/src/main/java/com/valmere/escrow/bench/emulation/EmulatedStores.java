@@ -7,11 +7,15 @@ import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.cluster.config.Secrets;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.Metrics;
 import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
 import com.valmere.escrow.transport.Address;
 import com.valmere.escrow.transport.LocalDisk;
@@ -31,6 +35,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +49,12 @@ public final class EmulatedStores implements AutoCloseable {
     private final SharedCatalog catalog;
     private final Observations observations = new Observations();
 
-    public EmulatedStores(DeploymentDirectory directory, List<Integer> storeNumbers, Traffic traffic, int threadCount)
+    public EmulatedStores(
+            DeploymentDirectory directory,
+            List<Integer> storeNumbers,
+            Traffic traffic,
+            List<Product> newProducts,
+            int threadCount)
             throws IOException {
         ChainSettings settings = directory.readDeployment().settings();
         List<NodeConfig> configByShardIndex = new ArrayList<>();
@@ -52,7 +63,7 @@ public final class EmulatedStores implements AutoCloseable {
         }
         Secrets secrets = directory.readSecrets();
         Disk unusedDisk = LocalDisk.open(directory.root());
-        catalog = new SharedCatalog(traffic.getProducts(), settings.shardCount());
+        catalog = new SharedCatalog(traffic.getProducts(), newProducts, settings.shardCount());
         loops = Stream.generate(() -> new NettyEventLoop(1, (reason, cause) -> {
                     throw new IllegalStateException(reason, cause);
                 }))
@@ -96,6 +107,20 @@ public final class EmulatedStores implements AutoCloseable {
     public void startSelling(HubApi hub) {
         catalog.loadKeys(hub);
         runOnEach(stores, store -> store.setSelling(true));
+    }
+
+    /** Reads the keys of the products that have been imported. */
+    public void loadItemKeys(HubApi hub) {
+        catalog.loadKeys(hub);
+    }
+
+    /** Books deliveries at all stores at once. The lines have indexes into the new products. */
+    public void deliverNewProducts(IntFunction<List<Line>> linesOfStore) {
+        for (EmulatedStore store : stores) {
+            catalog.resolveNewKeys(linesOfStore.apply(store.getStore()))
+                    .gather(Gatherers.windowFixed(Limits.MAX_LINE_COUNT))
+                    .forEach(lines -> store.getLoop().execute(() -> store.bookDelivery(new Operation.Delivery(lines))));
+        }
     }
 
     /** Runs {@code action} on each store's event loop, and waits for all. */

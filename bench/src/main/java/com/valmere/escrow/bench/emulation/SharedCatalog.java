@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** What the stores' catalogs have in common. One thread loads the keys after the import, before any store sells. */
@@ -19,12 +20,15 @@ final class SharedCatalog {
     private static final long UNKNOWN_SLICE = -1;
 
     private final List<Product> products;
+    private final int firstNewIndex;
     private final int shardCount;
     private final long[] keyByProductIndex;
     private final AtomicLongArray commonSliceByKey;
 
-    SharedCatalog(List<Product> products, int shardCount) {
-        this.products = products;
+    SharedCatalog(List<Product> soldProducts, List<Product> newProducts, int shardCount) {
+        this.products =
+                Stream.concat(soldProducts.stream(), newProducts.stream()).toList();
+        this.firstNewIndex = soldProducts.size();
         this.shardCount = shardCount;
         this.keyByProductIndex = new long[products.size()];
         this.commonSliceByKey = new AtomicLongArray(LongStream.generate(() -> UNKNOWN_SLICE)
@@ -38,7 +42,10 @@ final class SharedCatalog {
     }
 
     void recordInitialSlice(long itemKey, long quantity) {
-        commonSliceByKey.compareAndSet((int) itemKey, UNKNOWN_SLICE, quantity);
+        // Even a failing compare-and-set would take the cache line from every other thread.
+        if (commonSliceByKey.get((int) itemKey) == UNKNOWN_SLICE) {
+            commonSliceByKey.compareAndSet((int) itemKey, UNKNOWN_SLICE, quantity);
+        }
     }
 
     /** The hubs list each shard's items in the order of their creation, which defines their keys. */
@@ -51,6 +58,13 @@ final class SharedCatalog {
             keyByProductIndex[Objects.requireNonNull(indexBySku.get(sku), sku)] =
                     Keys.ofItem(itemCountByShard[shard]++, shard, shardCount);
         }
+    }
+
+    /** Returns {@code lines} with item keys in place of their indexes into the new products. */
+    Stream<Line> resolveNewKeys(List<Line> lines) {
+        return lines.stream()
+                .map(line -> new Line(
+                        keyByProductIndex[firstNewIndex + (int) line.itemKey()], line.quantity(), line.unitPrice()));
     }
 
     /** Returns {@code sale} with item keys in place of its product indexes. */

@@ -4,6 +4,7 @@ import com.valmere.escrow.bench.chain.AuditResult;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.HubProcesses;
+import com.valmere.escrow.bench.chain.NewCatalog;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.emulation.Drivers;
 import com.valmere.escrow.bench.emulation.EmulatedStore;
@@ -23,6 +24,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One driver's part of a {@link HubScenario}. Its figures are of its own stores, and of all hubs. */
 final class HubRun {
@@ -43,6 +45,7 @@ final class HubRun {
     private final HubApi hub;
     private final HubProcesses processes;
     private final Figures figures;
+    private int accountCount;
 
     HubRun(
             HubScenario scenario,
@@ -57,12 +60,13 @@ final class HubRun {
         this.traffic = traffic;
         this.stores = stores;
         this.progress = progress;
+        this.accountCount = traffic.members().accountCount();
         this.hub = new HubApi(chain, 1);
         this.processes = new HubProcesses(chain.getDirectory());
         this.figures = new Figures("hub", traffic.seed(), traffic.stores().getStoreCount());
     }
 
-    Figures runPhases() throws IOException {
+    Figures runPhases(@Nullable NewCatalog newCatalog) throws IOException {
         figures.putCount("shards", chain.getShardCount());
         waitForStores(stores.getAll(), "connected", EmulatedStore::isConnected);
         if (scenario.fetchesImport()) {
@@ -78,6 +82,9 @@ final class HubRun {
                 "Selling %.0f baskets a second.".formatted(traffic.stores().getSalesPerSecond()));
         chain.sleep(scenario.warmup());
         measurePhase("", () -> chain.sleep(scenario.duration()));
+        if (newCatalog != null) {
+            importWhileSelling(newCatalog);
+        }
         for (int storm = 1; storm <= scenario.storms().count(); storm++) {
             runStorm(storm);
         }
@@ -106,6 +113,31 @@ final class HubRun {
             ChainImport.importStock(chain, traffic.getProducts(), storeNumbers, inventory::drawStock);
         }
         awaitBarrier();
+    }
+
+    private void importWhileSelling(NewCatalog catalog) throws IOException {
+        progress.accept("Importing a second catalog, its stock and a night's deliveries.");
+        awaitBarrier();
+        accountCount += catalog.getAccountCount();
+        measurePhase("peak_import_", () -> {
+            if (drivers.isFirst()) {
+                catalog.importProductsAndAccounts(chain);
+            }
+            awaitBarrier();
+        });
+        measurePhase("peak_stock_", () -> {
+            catalog.importStock(
+                    chain, stores.getAll().stream().map(EmulatedStore::getStore).toList());
+            awaitBarrier();
+        });
+        stores.loadItemKeys(hub);
+        awaitBarrier();
+        measurePhase("peak_delivery_", () -> {
+            stores.deliverNewProducts(catalog::drawDeliveries);
+            waitForStores(stores.getAll(), "merged", EmulatedStore::areDeliveriesMerged);
+            hub.waitForReallocation();
+            awaitBarrier();
+        });
     }
 
     private void runStorm(int storm) throws IOException {
@@ -181,22 +213,23 @@ final class HubRun {
 
     /** The audit recomputes every balance from the archive, and the archive must hold exactly the accepted sales. */
     private void checkTotals() {
-        progress.accept("Checking the totals. So far: " + figures);
+        progress.accept("Checking the totals.");
         EmulatedStores.runOnEach(stores.getAll(), store -> store.setSelling(false));
         waitForStores(stores.getAll(), "merged and archived", EmulatedStore::isSynchronized);
-        long ownSaleCount = EmulatedStores.readEach(stores.getAll(), EmulatedStore::getSaleCount).stream()
+        long ownOperationCount = EmulatedStores.readEach(stores.getAll(), EmulatedStore::getOperationCount).stream()
                 .reduce(0L, Long::sum);
-        long saleCount = drivers.sumAtBarrier(hub, traffic.members().accountCount(), ownSaleCount);
-        figures.putCount("checked_operations", saleCount);
-        if (saleCount == 0) {
+        long operationCount = drivers.sumAtBarrier(hub, accountCount, ownOperationCount);
+        figures.putCount("checked_operations", operationCount);
+        if (operationCount == 0) {
             figures.getErrors().add("no sale was accepted");
         }
         if (drivers.isFirst()) {
             AuditResult audit = chain.runAudit(false);
             audit.findings().forEach(figures.getErrors()::add);
-            if (audit.operationCounts().stream().anyMatch(count -> count != saleCount)) {
+            if (audit.operationCounts().stream().anyMatch(count -> count != operationCount)) {
                 figures.getErrors()
-                        .add("the archives hold " + audit.operationCounts() + " operations, expected " + saleCount);
+                        .add("the archives hold " + audit.operationCounts() + " operations, expected "
+                                + operationCount);
             }
         }
         awaitBarrier();
@@ -212,10 +245,11 @@ final class HubRun {
         DoubleSummaryStatistics cores = processes.measureCores();
         figures.putDecimal(prefix + "hub_cores", cores.getAverage());
         figures.putDecimal(prefix + "max_hub_cores", cores.getMax());
+        progress.accept("So far: " + figures);
     }
 
     private void awaitBarrier() {
-        drivers.awaitBarrier(hub, traffic.members().accountCount());
+        drivers.awaitBarrier(hub, accountCount);
     }
 
     private void waitForStores(List<EmulatedStore> selection, String state, Predicate<EmulatedStore> condition) {

@@ -2,12 +2,14 @@ package com.valmere.escrow.bench.scenario;
 
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.HubApi;
+import com.valmere.escrow.bench.chain.NewCatalog;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.emulation.Drivers;
 import com.valmere.escrow.bench.emulation.EmulatedStores;
 import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.traffic.Members;
 import com.valmere.escrow.traffic.OperationMix;
+import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.SalesPlan;
 import com.valmere.escrow.traffic.StoreSizes;
 import com.valmere.escrow.traffic.SyntheticBaskets;
@@ -24,11 +26,13 @@ import java.util.function.Consumer;
  *
  * @param loadDivisor divides the sales, items, assortments and accounts, so that one shard gets the load of one of so many
  * @param fetchesImport whether the stores fetch the allowances of the imported accounts, or only their later changes
+ * @param importsAtPeak whether a {@link NewCatalog} is imported and delivered while the stores sell
  */
 public record HubScenario(
         TrafficSettings settings,
         int loadDivisor,
         boolean fetchesImport,
+        boolean importsAtPeak,
         Duration warmup,
         Duration duration,
         Storms storms) {
@@ -59,9 +63,21 @@ public record HubScenario(
                 ownStores.size(),
                 CONCURRENT_REQUEST_COUNT,
                 index -> hub.send(Call.ofJson("PUT", "/v1/stores/" + ownStores.get(index), Map.of())));
+        NewCatalog newCatalog = importsAtPeak
+                ? new NewCatalog(
+                        settings.storeCount(),
+                        NewCatalog.ITEM_COUNT,
+                        settings.storeCount() * Members.ACCOUNTS_PER_STORE,
+                        loadDivisor)
+                : null;
+        List<Product> newProducts = newCatalog == null ? List.of() : newCatalog.getProducts();
         try (EmulatedStores stores = new EmulatedStores(
-                chain.getDirectory(), ownStores, traffic, chain.getClients().size())) {
-            return new HubRun(this, chain, drivers, traffic, stores, progress).runPhases();
+                chain.getDirectory(),
+                ownStores,
+                traffic,
+                newProducts,
+                chain.getClients().size())) {
+            return new HubRun(this, chain, drivers, traffic, stores, progress).runPhases(newCatalog);
         }
     }
 
@@ -79,7 +95,9 @@ public record HubScenario(
         if (settings.stocking() != TrafficSettings.Stocking.SHELVES) {
             return traffic;
         }
-        Duration sellingTime = warmup.plus(duration).plus(STORM_DURATION.multipliedBy(storms.count()));
+        Duration sellingTime = warmup.plus(duration)
+                .plus(STORM_DURATION.multipliedBy(storms.count()))
+                .plus(importsAtPeak ? NewCatalog.EXPECTED_DURATION : Duration.ZERO);
         return traffic.withShelves(store -> new SalesPlan(
                 traffic.stores().getSalesPerSecond(store) * (double) sellingTime.toSeconds()
                         + (getStorm(store) <= storms.count() ? getBacklogSaleCount() : 0),

@@ -84,6 +84,12 @@ final class HubBenchCommand extends ScenarioCommand {
     private boolean fetchesImport;
 
     @Option(
+            names = "--import-at-peak",
+            description =
+                    "After the peak, and still at its rate, run the imports and the deliveries of 'bench import'.")
+    private boolean importsAtPeak;
+
+    @Option(
             names = "--drivers",
             paramLabel = "N",
             defaultValue = "1",
@@ -121,7 +127,8 @@ final class HubBenchCommand extends ScenarioCommand {
             int defaultStoreCount = selection.directory == null ? DEFAULT_STORE_COUNT : chain.getStoreCount();
             TrafficSettings settings =
                     traffic.createSettings(Objects.requireNonNullElse(storeCount, defaultStoreCount));
-            return new HubScenario(settings, loadDivisor, fetchesImport, time.warmup, time.duration, storms)
+            return new HubScenario(
+                            settings, loadDivisor, fetchesImport, importsAtPeak, time.warmup, time.duration, storms)
                     .run(chain, drivers, this::printProgress);
         }
     }
