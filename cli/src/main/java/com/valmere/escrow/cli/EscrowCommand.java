@@ -1,9 +1,10 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cli.bench.BenchCommand;
 import com.valmere.escrow.cluster.node.NativeLibraries;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.UsageMessageSpec;
@@ -35,9 +36,7 @@ public final class EscrowCommand {
             HostCommand.class,
             NodeCommand.class,
             CredentialsCommand.class,
-            MetricsTargetsCommand.class,
-            BenchCommand.class,
-            CommandLine.HelpCommand.class);
+            MetricsTargetsCommand.class);
 
     public static void main(String[] arguments) {
         NativeLibraries.selectInstalledZstd();
@@ -46,13 +45,23 @@ public final class EscrowCommand {
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        System.exit(createCommandLine(namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands)
+        System.exit(createCommandLine(namedSubcommands.isEmpty() ? listAllSubcommands() : namedSubcommands)
                 .execute(arguments));
     }
 
     /** Returns a parser with every subcommand. Tests run it in their own process. */
     public static CommandLine createCommandLine() {
-        return createCommandLine(SUBCOMMANDS);
+        return createCommandLine(listAllSubcommands());
+    }
+
+    private static List<Class<?>> listAllSubcommands() {
+        List<Class<?>> subcommands = new ArrayList<>(SUBCOMMANDS);
+        subcommands.add(ServiceLoader.load(BenchProvider.class).stream()
+                .<Class<?>>map(ServiceLoader.Provider::type)
+                .findFirst()
+                .orElse(MissingBenchCommand.class));
+        subcommands.add(CommandLine.HelpCommand.class);
+        return subcommands;
     }
 
     private static CommandLine createCommandLine(List<Class<?>> subcommands) {

@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.node.NodeCommandLine;
+import com.valmere.escrow.cluster.node.Installation;
 import com.valmere.escrow.cluster.process.ProcessImage;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -34,6 +34,6 @@ final class NodeCommand extends BaseCommand {
         }
         // The node needs the JVM options of its role, and must keep the pid that its supervisor signals.
         ProcessImage.replaceWith(
-                NodeCommandLine.buildCommand(new DeploymentDirectory(directory.path.toRealPath()), node));
+                Installation.buildNodeCommand(new DeploymentDirectory(directory.path.toRealPath()), node));
     }
 }

@@ -72,7 +72,7 @@ public final class HubNode implements Node {
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
-        Outbox.start(context, ledger, replica, submitter, settings);
+        Outbox.start(context, ledger, replica, submitter, settings.getOutboxSettings());
         // A handover during an external action would leave that in doubt.
         LeaderBalancer.start(
                 context,

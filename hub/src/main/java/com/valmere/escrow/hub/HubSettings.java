@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.OutboxSettings;
 import com.valmere.escrow.hub.outbox.Receiver;
 import org.jspecify.annotations.Nullable;
 
@@ -15,4 +16,8 @@ public record HubSettings(
         int initialStoreCount,
         @Nullable Receiver supplier,
         @Nullable Receiver compensationWebhook,
-        HttpSender httpSender) {}
+        HttpSender httpSender) {
+    OutboxSettings getOutboxSettings() {
+        return new OutboxSettings(supplier, compensationWebhook, httpSender);
+    }
+}

@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.peer;
 
-import com.valmere.escrow.cluster.local.TemporaryCluster;
+import com.valmere.escrow.cluster.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +14,6 @@ public record ScratchDirectory(Path path) implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        TemporaryCluster.deleteRecursively(path);
+        FileTrees.deleteRecursively(path);
     }
 }

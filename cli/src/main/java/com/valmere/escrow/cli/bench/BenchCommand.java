@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli.bench;
 
+import com.valmere.escrow.cli.BenchProvider;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -22,4 +23,4 @@ import picocli.CommandLine.Command;
             HubBenchCommand.class,
         },
         footer = {"  escrow bench store", "  escrow bench peak --stores 12", "  escrow bench flash-sale --help"})
-public final class BenchCommand {}
+public final class BenchCommand implements BenchProvider {}

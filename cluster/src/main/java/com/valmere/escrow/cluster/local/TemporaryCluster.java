@@ -1,13 +1,12 @@
 package com.valmere.escrow.cluster.local;
 
+import com.valmere.escrow.cluster.FileTrees;
 import com.valmere.escrow.cluster.config.ChainSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 
 /** A local cluster on free ports, whose processes and files are removed when it is closed or the JVM exits. */
 public final class TemporaryCluster implements AutoCloseable {
@@ -36,14 +35,6 @@ public final class TemporaryCluster implements AutoCloseable {
         return cluster;
     }
 
-    public static void deleteRecursively(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
-    }
-
     @Override
     public void close() {
         try {
@@ -58,7 +49,7 @@ public final class TemporaryCluster implements AutoCloseable {
     private void removeCluster() {
         try (ports) {
             cluster.killAll();
-            deleteRecursively(cluster.getDirectory().root());
+            FileTrees.deleteRecursively(cluster.getDirectory().root());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -53,7 +53,7 @@ public final class NativeLibraries {
 
     /** Empty without the launcher, and on architectures other than x86-64 and AArch64. */
     private static Optional<Path> findZstdFile() {
-        return Optional.ofNullable(System.getProperty(Installation.DIRECTORY_PROPERTY))
+        return Optional.ofNullable(System.getProperty(JvmOptions.LIBRARY_DIRECTORY_PROPERTY))
                 .map(directory -> Path.of(directory, "native", "libzstd-jni-" + System.getProperty("os.arch") + ".so")
                         .toAbsolutePath())
                 .filter(Files::exists);

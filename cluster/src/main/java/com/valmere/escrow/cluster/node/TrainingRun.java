@@ -1,5 +1,6 @@
 package com.valmere.escrow.cluster.node;
 
+import com.valmere.escrow.cluster.FileTrees;
 import com.valmere.escrow.cluster.Polling;
 import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.cluster.api.DeploymentClient;
@@ -10,7 +11,6 @@ import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.config.NodeConfig;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.local.PortReservation;
-import com.valmere.escrow.cluster.local.TemporaryCluster;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
 import com.valmere.escrow.transport.Address;
@@ -51,7 +51,7 @@ final class TrainingRun {
             directory.create(createDeployment(ports.getBasePort()));
             exitCode = runChain(directory, List.of(storeCommand));
         } finally {
-            TemporaryCluster.deleteRecursively(directory.root());
+            FileTrees.deleteRecursively(directory.root());
         }
         System.exit(exitCode);
     }

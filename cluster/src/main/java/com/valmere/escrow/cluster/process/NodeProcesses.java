@@ -7,7 +7,7 @@ import com.valmere.escrow.cluster.api.NodeStatus;
 import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.cluster.node.DataDirectories;
-import com.valmere.escrow.cluster.node.NodeCommandLine;
+import com.valmere.escrow.cluster.node.Installation;
 import com.valmere.escrow.cluster.node.NodeMain;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -143,7 +143,7 @@ public final class NodeProcesses {
                 node.id().toString(),
                 NodeMain.class,
                 directory.getConfigFile(node.id()),
-                () -> NodeCommandLine.buildCommand(directory, node.id()),
+                () -> Installation.buildNodeCommand(directory, node.id()),
                 directory.root().resolve("logs", node.id() + ".log"),
                 List.of(node.peerListenAddress(), node.httpListenAddress()));
     }

@@ -1,6 +1,6 @@
 package com.valmere.escrow.cluster.restore;
 
-import com.valmere.escrow.cluster.local.TemporaryCluster;
+import com.valmere.escrow.cluster.FileTrees;
 import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.replication.log.CorruptLogException;
@@ -138,6 +138,6 @@ public final class StoppedDirectories implements Closeable {
 
     @Override
     public void close() throws IOException {
-        TemporaryCluster.deleteRecursively(temporaryDirectory);
+        FileTrees.deleteRecursively(temporaryDirectory);
     }
 }

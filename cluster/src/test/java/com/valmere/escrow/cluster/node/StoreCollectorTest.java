@@ -16,7 +16,7 @@ class StoreCollectorTest {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("-XX:+UnlockDiagnosticVMOptions");
-        command.addAll(NodeCommandLine.STORE_OPTIONS);
+        command.addAll(JvmOptions.STORE_OPTIONS);
         command.addAll(List.of("-Xlog:gc", "-cp", System.getProperty("java.class.path"), Allocator.class.getName()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 

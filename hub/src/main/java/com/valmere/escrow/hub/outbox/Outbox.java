@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.outbox;
 
-import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.DeliveryQueue.Delivery;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
@@ -56,7 +55,11 @@ public final class Outbox {
     private boolean isWebhookSettingChecked;
 
     private Outbox(
-            NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter, HubSettings settings) {
+            NodeContext context,
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            OutboxSettings settings) {
         this.context = context;
         this.ledger = ledger;
         this.replica = replica;
@@ -69,7 +72,11 @@ public final class Outbox {
     }
 
     public static void start(
-            NodeContext context, Ledger ledger, Replica<?> replica, CommandSubmitter submitter, HubSettings settings) {
+            NodeContext context,
+            Ledger ledger,
+            Replica<?> replica,
+            CommandSubmitter submitter,
+            OutboxSettings settings) {
         Outbox outbox = new Outbox(context, ledger, replica, submitter, settings);
         replica.addLeadershipListener(() -> outbox.isWebhookSettingChecked = false);
         context.loop().scheduleRepeatedly(POLL_INTERVAL_MS, outbox::pollLedger);

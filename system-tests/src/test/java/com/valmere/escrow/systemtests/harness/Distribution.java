@@ -1,6 +1,6 @@
 package com.valmere.escrow.systemtests.harness;
 
-import com.valmere.escrow.cluster.node.Installation;
+import com.valmere.escrow.cluster.node.JvmOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,7 +31,7 @@ public final class Distribution {
     /** Makes the nodes that this JVM starts run from the archive's jars, as the launcher does. */
     public static void selectInstallation() {
         System.setProperty(
-                Installation.DIRECTORY_PROPERTY, getHome().resolve("lib").toString());
+                JvmOptions.LIBRARY_DIRECTORY_PROPERTY, getHome().resolve("lib").toString());
     }
 
     /** Returns a process that runs the archive's {@code bin/escrow}. Each argument is converted to a string. */

@@ -1,5 +1,6 @@
 package com.valmere.escrow.systemtests.harness;
 
+import com.valmere.escrow.cluster.FileTrees;
 import com.valmere.escrow.cluster.api.DeploymentClient;
 import com.valmere.escrow.cluster.api.HubClient;
 import com.valmere.escrow.cluster.api.Till;
@@ -171,7 +172,7 @@ public final class TestChain implements AutoCloseable {
 
     public static void deleteDirectory(Path directory) {
         try {
-            TemporaryCluster.deleteRecursively(directory);
+            FileTrees.deleteRecursively(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

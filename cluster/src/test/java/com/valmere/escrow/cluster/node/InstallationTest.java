@@ -9,16 +9,18 @@ import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class StartupChecksTest {
+class InstallationTest {
     @Test
     void namesAJarThatIsMissingOrTruncated(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("classpath.txt"), "./first.jar:./second.jar");
         new ZipOutputStream(Files.newOutputStream(directory.resolve("first.jar"))).close();
         Path secondJar = directory.resolve("second.jar");
-        assertThatThrownBy(() -> StartupChecks.checkJars(directory)).hasMessageStartingWith("cannot read " + secondJar);
+        assertThatThrownBy(() -> Installation.listNodeJars(directory))
+                .hasMessageStartingWith("cannot read " + secondJar);
 
         Files.writeString(secondJar, "PK");
 
-        assertThatThrownBy(() -> StartupChecks.checkJars(directory)).hasMessageStartingWith("cannot read " + secondJar);
+        assertThatThrownBy(() -> Installation.listNodeJars(directory))
+                .hasMessageStartingWith("cannot read " + secondJar);
     }
 }

@@ -1,16 +1,18 @@
 package com.valmere.escrow.cluster.node;
 
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
 import com.valmere.escrow.runtime.NodeId;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The command line of a node process, with the JVM options of its role. journal/store-process-cost.md,
+ * The JVM options of node processes. journal/store-process-cost.md,
  * journal/store-pauses.md and journal/real-rate-latency.md have what each option gains.
  */
-public final class NodeCommandLine {
+public final class JvmOptions {
+    /** The system property in which the launcher names the installation's directory of jars. */
+    public static final String LIBRARY_DIRECTORY_PROPERTY = "escrow.library.directory";
+
     private static final List<String> JAVA_COMMAND = List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
@@ -75,32 +77,20 @@ public final class NodeCommandLine {
     private static final List<String> HUB_OPTIONS = List.of(
             "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=4", "-Xms64m", "-XX:MaxRAMPercentage=50");
 
-    private NodeCommandLine() {}
+    private JvmOptions() {}
 
-    /**
-     * Returns a command that runs {@code node} on this process's JDK and jars. The first call
-     * after an installation takes some seconds, to create the {@link AotCache}.
-     */
-    public static List<String> buildCommand(DeploymentDirectory directory, NodeId node) {
-        List<String> command = new ArrayList<>(JAVA_COMMAND);
-        command.addAll(NativeLibraries.getJavaOptions());
-        List<String> sharedCommand = List.copyOf(command);
-        if (node.role() == NodeId.Role.STORE) {
-            command.addAll(STORE_OPTIONS);
-        } else {
-            command.addAll(HUB_OPTIONS);
-            command.add(HubHeapLimit.createJavaOption(directory, node));
-        }
-        command.addAll(Installation.getClassOptions(
-                sharedCommand, directory.root().toAbsolutePath().normalize()));
-        command.addAll(readUserOptions(node.role()));
-        command.add(NodeMain.class.getName());
-        command.add(directory.getConfigFile(node).toAbsolutePath().toString());
-        return command;
+    /** Returns this process's {@code java}, with the options that all nodes and their ahead-of-time cache share. */
+    public static List<String> getJavaCommand() {
+        return Stream.concat(JAVA_COMMAND.stream(), NativeLibraries.getJavaOptions().stream())
+                .toList();
+    }
+
+    public static List<String> getRoleOptions(NodeId.Role role) {
+        return role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS;
     }
 
     /** Reads ESCROW_STORE_JAVA_OPTIONS or ESCROW_HUB_JAVA_OPTIONS. They come last, and so override the defaults. */
-    private static List<String> readUserOptions(NodeId.Role role) {
+    public static List<String> readUserOptions(NodeId.Role role) {
         String options = System.getenv()
                 .getOrDefault("ESCROW_" + role + "_JAVA_OPTIONS", "")
                 .strip();
