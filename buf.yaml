@@ -1,11 +1,11 @@
 # Only .ci/lint reads this file.
 version: v2
 modules:
-  - path: directory/src/main/protobuf
+  - path: core/allowances/src/main/protobuf
   - path: hub/src/main/protobuf
-  - path: protocol/src/main/protobuf
-  - path: replication/src/main/protobuf
-  - path: runtime/src/main/protobuf
+  - path: core/protocol/src/main/protobuf
+  - path: core/replication/src/main/protobuf
+  - path: core/runtime/src/main/protobuf
   - path: store/src/main/protobuf
 lint:
   use: [BASIC]

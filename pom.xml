@@ -15,22 +15,22 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>runtime</module>
-    <module>simulator</module>
-    <module>transport</module>
-    <module>replication</module>
-    <module>directory</module>
+    <module>core/protocol</module>
+    <module>core/runtime</module>
+    <module>core/transport</module>
+    <module>core/replication</module>
+    <module>core/allowances</module>
     <module>store</module>
     <module>hub</module>
     <module>client</module>
-    <module>traffic</module>
     <module>cluster</module>
-    <module>simulation</module>
-    <module>bench</module>
     <module>cli</module>
-    <module>history-checker</module>
-    <module>system-tests</module>
+    <module>testing/simulator</module>
+    <module>testing/simulation</module>
+    <module>testing/history-checker</module>
+    <module>testing/system-tests</module>
+    <module>bench/traffic</module>
+    <module>bench/scenarios</module>
   </modules>
 
   <properties>
@@ -175,7 +175,7 @@
             <configuration>
               <protocVersion>${protobuf.version}</protocVersion>
               <importPaths>
-                <importPath>${project.basedir}/../protocol/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/core/protocol/src/main/protobuf</importPath>
               </importPaths>
             </configuration>
             <executions>

@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-bench</artifactId>
+      <artifactId>escrow-bench-scenarios</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-directory</artifactId>
+      <artifactId>escrow-allowances</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -27,10 +27,10 @@
         <!-- The pages link to these. -->
         <include>CONTRIBUTING.md</include>
         <include>journal/**</include>
-        <include>protocol/src/main/resources/openapi.yaml</include>
-        <include>protocol/src/main/protobuf/**</include>
-        <include>replication/src/main/protobuf/**</include>
-        <include>bench/src/main/resources/com/valmere/escrow/bench/peer/**</include>
+        <include>core/protocol/src/main/resources/openapi.yaml</include>
+        <include>core/protocol/src/main/protobuf/**</include>
+        <include>core/replication/src/main/protobuf/**</include>
+        <include>bench/scenarios/src/main/resources/com/valmere/escrow/bench/peer/**</include>
       </includes>
     </fileSet>
     <fileSet>

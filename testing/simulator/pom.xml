@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.valmere.escrow</groupId>
+    <artifactId>escrow-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../..</relativePath>
+  </parent>
+  <artifactId>escrow-simulator</artifactId>
+  <description>A deterministic clock, network and disk behind the runtime interfaces.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

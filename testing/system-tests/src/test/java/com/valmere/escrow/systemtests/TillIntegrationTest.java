@@ -1,0 +1,224 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.client.Identity;
+import com.valmere.escrow.client.Line;
+import com.valmere.escrow.client.Mode;
+import com.valmere.escrow.client.Operation;
+import com.valmere.escrow.client.Operation.Sale;
+import com.valmere.escrow.client.Request;
+import com.valmere.escrow.client.Result;
+import com.valmere.escrow.client.ShortageCause;
+import com.valmere.escrow.client.StoreException;
+import com.valmere.escrow.client.TillClient;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.CommandResult;
+import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Waits;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/till-guide.md with the Java client and with the Python example. */
+@ExtendWith(ChainExtension.class)
+class TillIntegrationTest {
+    private static final int STORE = 1;
+    private static final List<NodeId> NODES = NodeId.ofStore(STORE, 1).getGroupMembers();
+
+    @AutoClose
+    private final HttpClient httpClient = HttpClient.newHttpClient();
+
+    private final String till = "lane " + TestChain.createUniqueNumber();
+    private long lastSequence;
+    private TestChain chain;
+    private List<URI> nodeUrls;
+    private TillClient client;
+
+    @TempDir
+    private Path journalDirectory;
+
+    @BeforeEach
+    void createClient(TestChain testChain) {
+        chain = testChain;
+        nodeUrls = NODES.stream()
+                .map(node -> chain.getClient().getDeployment().getNode(node).getUrl())
+                .toList();
+        client = new TillClient(httpClient, nodeUrls, chain.getClient().getTillToken(STORE), Duration.ofMinutes(1));
+    }
+
+    @Test
+    void javaClientSubmitsEveryOperation() {
+        String sku = chain.createItem(1_000);
+        String account = chain.createAccount(100, STORE);
+        List<Line> lines = List.of(new Line(sku, 2, 149L));
+        assertThat(client.findLastSequence(till)).isEmpty();
+
+        client.prefetchLines(lines);
+        client.prefetchAccount(account);
+        String code = requireAccepted(new Operation.GiftCardIssue(500)).giftCardCode();
+        requireAccepted(Sale.of(lines).withPoints(account, 3, 40).withGiftCard(code, 200));
+        requireAccepted(new Operation.VoidSale(new Identity(till, lastSequence)));
+        requireAccepted(Sale.of(lines).withPoints(account, 3, 10));
+        requireAccepted(Operation.Return.of(lines)
+                .withOriginal(STORE, new Identity(till, lastSequence))
+                .withReversedPoints(account, 3)
+                .withoutRestock());
+        requireAccepted(Operation.Delivery.of(lines));
+        requireAccepted(Operation.Delivery.ofFoundStock(lines));
+        requireAccepted(new Operation.WriteOff(lines));
+        requireAccepted(new Operation.AccountSignup(TestChain.createUniqueNumber()));
+        requireAccepted(new Operation.SupplierCharge("dairy", 900));
+        chain.waitUntilMerged(STORE);
+
+        assertThat(client.findLastSequence(till)).contains(lastSequence);
+        assertThat(client.findAccount(account).orElseThrow().balance()).isEqualTo(90);
+        assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(500);
+        assertThat(client.findItemSlice(sku)).isPresent();
+        assertThat(client.findItemSlice("no such/item")).isEmpty();
+        assertThat(chain.getHubs().getItem(sku).onHand()).isEqualTo(1_000);
+    }
+
+    @Test
+    void javaClientKeepsStockRecordsAndRefundsPayments() {
+        String sku = chain.createItem(5);
+        String account = chain.createAccount(100, STORE);
+        String code = requireAccepted(new Operation.GiftCardIssue(500)).giftCardCode();
+        assertThat(client.findItem(sku).orElseThrow().stock()).isNull();
+
+        Result.Accepted receipt = requireAccepted(Sale.of(List.of(new Line(sku, 7)))
+                .withGoodsInHand()
+                .withPoints(account, 0, 40)
+                .withGiftCard(code, 200));
+        requireAccepted(Operation.Return.of(List.of(new Line(sku, 1)))
+                .withGiftCard(code, 50)
+                .withRestoredPoints(account, 10)
+                .withOriginal(STORE, new Identity(till, lastSequence)));
+        requireAccepted(new Operation.Count(List.of(new Line(sku, 20))));
+        requireAccepted(Operation.Delivery.ofTransfer(List.of(new Line(sku, 6))));
+        requireAccepted(Operation.WriteOff.ofTransfer(List.of(new Line(sku, 2))));
+        chain.waitUntilMerged(STORE);
+
+        assertThat(receipt.foundLines()).containsExactly(new Line(sku, 2));
+        assertThat(client.findAccount(account).orElseThrow().balance()).isEqualTo(70);
+        assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(350);
+        assertThat(client.findItem(sku).orElseThrow().stock()).isEqualTo(24);
+        Waits.waitUntilAsserted(() ->
+                assertThat(client.findItem(sku).orElseThrow().sliceIfCut()).isGreaterThanOrEqualTo(24));
+    }
+
+    @Test
+    void javaClientKeepsOutcomesThroughAFailover() throws IOException {
+        String sku = chain.createItem(5);
+        Request sale =
+                new Request(new Identity(till, 1), Sale.of(List.of(new Line(sku, 5))), "receipt-1", "2027-01-31");
+        Identity shortSale = new Identity(till, 2);
+        Result accepted = client.submit(sale);
+        Result refused = client.submit(shortSale, sale.operation());
+
+        chain.getCluster().killNodes(List.of(chain.waitForLeader(NODES.getFirst())));
+
+        assertThat(client.submit(sale)).isInstanceOf(Result.Accepted.class).isEqualTo(accepted);
+        assertThat(client.findOutcome(sale.identity())).contains(accepted);
+        assertThat(client.findOutcome(shortSale)).contains(refused);
+        assertThat(client.findOutcome(new Identity(till, 3))).isEmpty();
+        assertThat(refused).isInstanceOfSatisfying(Result.Refused.class, refusal -> {
+            assertThat(refusal.mode()).isEqualTo(Mode.CONNECTED);
+            assertThat(refusal.shortLines()).containsExactly(new Result.ShortLine(sku, 5, 0, ShortageCause.EXHAUSTED));
+            assertThat(refusal.cause()).isEqualTo(ShortageCause.EXHAUSTED);
+        });
+        assertThat(client.submit(new Identity(till, 4), Sale.of(List.of(new Line("no such item", 1)))))
+                .isInstanceOfSatisfying(
+                        Result.Refused.class,
+                        refusal -> assertThat(refusal.shortLines()).isEmpty());
+        assertThatThrownBy(() -> client.submit(shortSale, Sale.of(List.of(new Line(sku, 1)))))
+                .isInstanceOf(StoreException.class)
+                .hasMessageStartingWith("idempotency_conflict");
+    }
+
+    @Test
+    void pythonExampleCompletesEachCheckout() throws IOException {
+        String sku = chain.createItem(10);
+        String account = chain.createAccount(100, STORE);
+
+        assertThat(runExample("--account", account, "--redeem", "40", "--decline-payment", sku + "=2")
+                        .requireSuccess())
+                .isEqualTo("sale 1 accepted while connected\nvoid 2 accepted while connected\n");
+        chain.waitUntilMerged(STORE);
+        assertThat(runExample(sku + "=12").output())
+                .isEqualTo("insufficient_stock (exhausted): " + sku + " has 10 of 12\n");
+        assertThat(runExample("--goods-in-hand", sku + "=12").requireSuccess())
+                .isEqualTo("sale 4 accepted while connected, found 2 of " + sku + "\n");
+
+        String otherSku = chain.createItem(1_000);
+        chain.getCluster().killNodes(NODES.subList(0, 2));
+        assertThat(runExample("--timeout-s", "0", otherSku + "=1").requireFailure(1))
+                .contains("the outcome of sequence 5 is unknown");
+        chain.getCluster().startNodes(NODES.subList(1, 2));
+        assertThat(runExample("--timeout-s", "60").requireSuccess()).startsWith("recovered: sale 5 accepted");
+
+        chain.waitUntilMerged(STORE);
+        assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(12);
+        assertThat(chain.getHubs().getItem(otherSku).sold()).isEqualTo(1);
+        assertThat(chain.getHubs().getAccount(account).balance()).isEqualTo(100);
+    }
+
+    @Test
+    void pythonExampleKeepsStockRecordsAndRefundsPayments() {
+        String sku = chain.createItem(0);
+        String account = chain.createAccount(100, STORE);
+        String code = chain.createTill(STORE)
+                .postOperation("/v1/gift-cards", Map.of("amount", 500))
+                .requireSuccess()
+                .required("code")
+                .asString();
+
+        runExample("--stock", "count", sku + "=20").requireSuccess();
+        runExample("--stock", "transfer-in", sku + "=6").requireSuccess();
+        runExample("--stock", "transfer-out", sku + "=2").requireSuccess();
+        runExample("--account", account, "--redeem", "40", "--gift-card", code + "=200", sku + "=4")
+                .requireSuccess();
+        runExample(
+                        "--return-of=1/" + till + "/4",
+                        "--account=" + account,
+                        "--redeem=10",
+                        "--gift-card=" + code + "=50",
+                        sku + "=1")
+                .requireSuccess();
+        chain.waitUntilMerged(STORE);
+
+        assertThat(runExample("--show-item", sku).requireSuccess()).startsWith(sku + ": stock 21, slice ");
+        assertThat(client.findAccount(account).orElseThrow().balance()).isEqualTo(70);
+        assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(350);
+    }
+
+    private Result.Accepted requireAccepted(Operation operation) {
+        Result result = client.submit(new Identity(till, ++lastSequence), operation);
+        assertThat(result).as("the result of %s", operation).isInstanceOf(Result.Accepted.class);
+        return (Result.Accepted) result;
+    }
+
+    private CommandResult runExample(String... arguments) {
+        List<String> command = new ArrayList<>(List.of("python3", "../../examples/till.py", "--till", till));
+        command.addAll(
+                List.of("--journal", journalDirectory.resolve("journal.db").toString()));
+        command.addAll(List.of("--nodes", nodeUrls.stream().map(URI::toString).collect(Collectors.joining(","))));
+        command.addAll(List.of(arguments));
+        ProcessBuilder process = new ProcessBuilder(command);
+        process.environment().put("ESCROW_TOKEN", chain.getClient().getTillToken(STORE));
+        return CommandResult.runProcess(process);
+    }
+}
