@@ -22,8 +22,10 @@
     <module>core/allowances</module>
     <module>store</module>
     <module>hub</module>
+    <module>node</module>
     <module>client</module>
-    <module>cluster</module>
+    <module>admin</module>
+    <module>local-cluster</module>
     <module>cli</module>
     <module>testing/simulator</module>
     <module>testing/simulation</module>
@@ -31,6 +33,7 @@
     <module>testing/system-tests</module>
     <module>bench/traffic</module>
     <module>bench/scenarios</module>
+    <module>bench/commands</module>
   </modules>
 
   <properties>
@@ -126,6 +129,27 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>single</goal>
+              </goals>
+              <configuration>
+                <finalName>${archive.name}-${project.version}</finalName>
+                <appendAssemblyId>false</appendAssemblyId>
+                <attach>false</attach>
+                <tarLongFileMode>posix</tarLongFileMode>
+                <descriptors>
+                  <descriptor>${maven.multiModuleProjectDirectory}/cli/src/assembly/distribution.xml</descriptor>
+                </descriptors>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <artifactId>maven-clean-plugin</artifactId>
           <version>3.5.0</version>

@@ -9,20 +9,19 @@
   <artifactId>escrow-cli</artifactId>
   <description>The escrow command.</description>
 
+  <properties>
+    <archive.name>escrow</archive.name>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-cluster</artifactId>
+      <artifactId>escrow-local-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
       <artifactId>escrow-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-bench-scenarios</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -97,24 +96,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-            <configuration>
-              <finalName>escrow-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-              <descriptors>
-                <descriptor>src/assembly/distribution.xml</descriptor>
-              </descriptors>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

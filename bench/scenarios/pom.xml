@@ -8,12 +8,12 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>escrow-bench-scenarios</artifactId>
-  <description>The traffic generator, the benchmark scenarios and the peers.</description>
+  <description>The benchmark scenarios and the peers.</description>
 
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-cluster</artifactId>
+      <artifactId>escrow-local-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-cluster</artifactId>
+      <artifactId>escrow-admin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
       <exclusions>

@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
-      <artifactId>escrow-cli</artifactId>
+      <artifactId>escrow-bench-commands</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

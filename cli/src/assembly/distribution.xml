@@ -6,7 +6,7 @@
   </formats>
   <fileSets>
     <fileSet>
-      <directory>${project.parent.basedir}</directory>
+      <directory>${maven.multiModuleProjectDirectory}</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>bin/escrow</include>
@@ -15,7 +15,7 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${project.parent.basedir}</directory>
+      <directory>${maven.multiModuleProjectDirectory}</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
@@ -34,7 +34,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.build.directory}/lib</directory>
+      <directory>${maven.multiModuleProjectDirectory}/cli/target/lib</directory>
       <outputDirectory>lib</outputDirectory>
       <includes>
         <include>classpath.txt</include>

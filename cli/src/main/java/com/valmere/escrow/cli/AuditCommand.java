@@ -1,11 +1,11 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.audit.Audit;
-import com.valmere.escrow.cluster.audit.AuditReport;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.audit.Audit;
+import com.valmere.escrow.admin.audit.AuditReport;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.hub.archive.audit.HubAudit;
 import java.io.IOException;
 import java.nio.file.Path;

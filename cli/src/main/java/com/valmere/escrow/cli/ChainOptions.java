@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.config.ChainSettings;
 import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.Timeouts;
 import java.net.URI;
 import java.nio.file.Path;

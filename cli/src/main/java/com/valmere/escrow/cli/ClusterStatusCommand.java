@@ -1,11 +1,11 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.NodeStatus;
-import com.valmere.escrow.cluster.config.TokenName;
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.process.NodeProcesses;
-import com.valmere.escrow.cluster.proxy.Cut;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.NodeStatus;
+import com.valmere.escrow.admin.deployment.TokenName;
+import com.valmere.escrow.admin.launch.NodeProcesses;
+import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.localcluster.proxy.Cut;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

@@ -1,10 +1,10 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.config.ChainSettings;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.local.LocalNetwork;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.localcluster.LocalNetwork;
+import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.Objects;

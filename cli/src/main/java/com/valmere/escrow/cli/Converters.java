@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.config.ChainSettings;
 import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
+import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.NodeId;
 import java.net.URI;

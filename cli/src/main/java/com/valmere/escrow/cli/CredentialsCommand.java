@@ -1,11 +1,11 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.api.CertificateExtension;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.config.CredentialRotation;
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.config.TokenName;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.CertificateExtension;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.deployment.CredentialRotation;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.deployment.TokenName;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.admin.launch.Installation;
 import com.valmere.escrow.cli.demo.Demo;
-import com.valmere.escrow.cluster.node.Installation;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -1,10 +1,10 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.node.NativeLibraries;
+import com.valmere.escrow.node.NativeLibraries;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.List;

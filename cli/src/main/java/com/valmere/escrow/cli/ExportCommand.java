@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.exporting.CsvExport;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.exporting.CsvExport;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

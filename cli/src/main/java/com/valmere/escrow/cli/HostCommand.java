@@ -1,10 +1,10 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.api.Readiness;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.config.HostExport;
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.process.NodeProcesses;
+import com.valmere.escrow.admin.api.Readiness;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.HostExport;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.launch.NodeProcesses;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.api.ApiClient;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HttpClients;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HttpClients;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package com.valmere.escrow.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.importing.ChainKeys;
-import com.valmere.escrow.cluster.importing.CsvFile;
-import com.valmere.escrow.cluster.importing.CsvImport;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.importing.ChainKeys;
+import com.valmere.escrow.admin.importing.CsvFile;
+import com.valmere.escrow.admin.importing.CsvImport;
 import com.valmere.escrow.hub.api.ImportCounts;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;

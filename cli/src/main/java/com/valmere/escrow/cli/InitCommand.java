@@ -1,8 +1,8 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.config.HostLayout;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 
 /** A usage error that only the deployment reveals, such as an unknown node. It exits with 2, without a synopsis. */
 final class InvalidArgumentException extends CommandException {

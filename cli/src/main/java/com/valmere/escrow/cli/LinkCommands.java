@@ -1,10 +1,10 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.local.LocalLinks;
-import com.valmere.escrow.cluster.proxy.Cut;
-import com.valmere.escrow.cluster.proxy.LinkEnd;
-import com.valmere.escrow.cluster.proxy.LinkShape;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.localcluster.LocalLinks;
+import com.valmere.escrow.localcluster.proxy.Cut;
+import com.valmere.escrow.localcluster.proxy.LinkEnd;
+import com.valmere.escrow.localcluster.proxy.LinkShape;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.proxy.LinkEnd;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.localcluster.proxy.LinkEnd;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;

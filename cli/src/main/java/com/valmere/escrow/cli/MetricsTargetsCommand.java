@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

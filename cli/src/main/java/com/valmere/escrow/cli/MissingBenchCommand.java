@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Unmatched;

@@ -1,8 +1,8 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.node.Installation;
-import com.valmere.escrow.cluster.process.ProcessImage;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.launch.Installation;
+import com.valmere.escrow.admin.process.ProcessImage;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;

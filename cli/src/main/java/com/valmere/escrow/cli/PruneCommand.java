@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.audit.Audit;
+import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
 import java.io.IOException;
 import picocli.CommandLine.Command;

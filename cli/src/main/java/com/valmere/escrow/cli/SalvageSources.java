@@ -1,8 +1,8 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.salvage.StoppedDirectories;
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,14 +1,14 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.Polling;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.config.HostLayout;
-import com.valmere.escrow.cluster.config.Regions;
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.restore.Salvage;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.HostLayout;
+import com.valmere.escrow.admin.deployment.Regions;
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.net.URI;

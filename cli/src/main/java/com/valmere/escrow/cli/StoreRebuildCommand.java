@@ -1,15 +1,15 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.audit.Audit;
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.process.NodeProcesses;
-import com.valmere.escrow.cluster.restore.DeploymentAccess;
-import com.valmere.escrow.cluster.restore.Salvage;
-import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.audit.Audit;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.launch.NodeProcesses;
+import com.valmere.escrow.admin.salvage.DeploymentAccess;
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.PrintWriter;

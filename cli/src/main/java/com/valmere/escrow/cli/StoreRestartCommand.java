@@ -1,13 +1,13 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.restore.BlockRecovery;
-import com.valmere.escrow.cluster.restore.CatalogRecovery;
-import com.valmere.escrow.cluster.restore.DeploymentAccess;
-import com.valmere.escrow.cluster.restore.Diagnosis;
-import com.valmere.escrow.cluster.restore.Salvage;
-import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.salvage.BlockRecovery;
+import com.valmere.escrow.admin.salvage.CatalogRecovery;
+import com.valmere.escrow.admin.salvage.DeploymentAccess;
+import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

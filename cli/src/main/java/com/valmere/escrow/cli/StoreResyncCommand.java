@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.admin.salvage.Diagnosis;
 import picocli.CommandLine.Command;
 
 @Command(

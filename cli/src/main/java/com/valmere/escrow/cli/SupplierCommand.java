@@ -1,8 +1,8 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.supplier.StandInSupplier;
-import com.valmere.escrow.cluster.supplier.StandInSupplier.Behavior;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier.Behavior;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package com.valmere.escrow.hub;
 
+import com.valmere.escrow.hub.allowances.DirectoryPublisher;
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.archive.Archive;
-import com.valmere.escrow.hub.directory.DirectoryPublisher;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.hub.records.RecordFile;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli.demo;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.Polling;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.Polling;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;

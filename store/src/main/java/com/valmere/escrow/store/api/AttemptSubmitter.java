@@ -1,6 +1,6 @@
 package com.valmere.escrow.store.api;
 
-import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceDirectory;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.state.Result;

@@ -13,7 +13,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
-import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceDirectory;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.state.Catalog;

@@ -4,7 +4,7 @@ import com.google.protobuf.Empty;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.Rpc;
-import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceDirectory;
 
 /** The parts of the hub link that belong to the node, and outlive a term of leadership. */
 public record LinkResources(

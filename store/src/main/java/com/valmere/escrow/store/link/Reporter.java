@@ -9,7 +9,7 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.store.directory.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceDirectory;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;

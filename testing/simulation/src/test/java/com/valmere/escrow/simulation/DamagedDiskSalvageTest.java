@@ -2,7 +2,7 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.restore.StoppedDirectories;
+import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.allowances.DirectoryReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Disk;

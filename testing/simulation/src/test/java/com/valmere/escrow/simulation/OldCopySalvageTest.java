@@ -3,10 +3,10 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.restore.NodeAccess;
-import com.valmere.escrow.cluster.restore.Salvage;
-import com.valmere.escrow.cluster.restore.StoppedLog;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.NodeAccess;
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;

@@ -2,11 +2,11 @@ package com.valmere.escrow.simulation;
 
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.restore.Diagnosis;
-import com.valmere.escrow.cluster.restore.NodeAccess;
-import com.valmere.escrow.cluster.restore.Salvage;
-import com.valmere.escrow.cluster.restore.StoppedLog;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.NodeAccess;
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.gate.DiskSeals;
 import com.valmere.escrow.runtime.Disk;

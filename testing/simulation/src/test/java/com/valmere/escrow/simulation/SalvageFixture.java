@@ -2,9 +2,9 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.restore.Diagnosis;
-import com.valmere.escrow.cluster.restore.Salvage;
-import com.valmere.escrow.cluster.restore.StoppedLog;
+import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;

@@ -3,7 +3,7 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.cluster.restore.Diagnosis;
+import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;

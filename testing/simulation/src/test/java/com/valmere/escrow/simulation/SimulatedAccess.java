@@ -1,6 +1,6 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.cluster.restore.NodeAccess;
+import com.valmere.escrow.admin.salvage.NodeAccess;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;

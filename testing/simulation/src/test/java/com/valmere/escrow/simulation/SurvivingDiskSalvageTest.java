@@ -3,9 +3,9 @@ package com.valmere.escrow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.cluster.restore.Diagnosis;
-import com.valmere.escrow.cluster.restore.StoppedLog;
-import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.allowances.DirectoryReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.replication.RaftReplicaFactory;

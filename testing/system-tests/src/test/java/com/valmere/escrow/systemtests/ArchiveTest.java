@@ -4,8 +4,8 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.cluster.api.ApiResponse;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.api.ApiResponse;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;

@@ -5,8 +5,8 @@ import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.ParallelTasks;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.Distribution;

@@ -3,11 +3,11 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.cli.EscrowCommand;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.local.LocalNetwork;
-import com.valmere.escrow.cluster.local.PortReservation;
 import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.localcluster.LocalNetwork;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import java.io.IOException;
 import java.net.InetAddress;

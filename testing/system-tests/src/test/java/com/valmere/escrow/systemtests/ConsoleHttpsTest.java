@@ -4,11 +4,11 @@ import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.Till;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.browser.Browser;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.local.PortReservation;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.StartsChain;

@@ -4,8 +4,8 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;

@@ -3,10 +3,10 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.Polling;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.api.Till;
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;

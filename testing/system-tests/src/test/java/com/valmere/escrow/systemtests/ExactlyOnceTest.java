@@ -3,9 +3,9 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.ApiResponse;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.api.ApiResponse;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;

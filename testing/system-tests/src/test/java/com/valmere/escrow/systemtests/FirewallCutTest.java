@@ -5,8 +5,8 @@ import static com.valmere.escrow.systemtests.harness.NamespaceChain.STORE_HOSTS;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.Polling;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.systemtests.harness.NamespaceChain;
 import com.valmere.escrow.systemtests.harness.NamespaceChain.Answer;
 import com.valmere.escrow.systemtests.harness.NamespaceNetwork;

@@ -2,10 +2,10 @@ package com.valmere.escrow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.local.LocalNetwork;
-import com.valmere.escrow.cluster.local.PortReservation;
+import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.historychecker.LocalRun;
 import com.valmere.escrow.historychecker.checker.Report;
+import com.valmere.escrow.localcluster.LocalNetwork;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.nio.file.Files;

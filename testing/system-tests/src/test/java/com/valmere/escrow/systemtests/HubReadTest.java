@@ -2,8 +2,8 @@ package com.valmere.escrow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.ApiClient;
-import com.valmere.escrow.cluster.api.ApiResponse;
+import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;

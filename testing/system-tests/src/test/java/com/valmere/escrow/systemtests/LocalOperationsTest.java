@@ -4,10 +4,10 @@ import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.api.Till;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.Distribution;

@@ -2,9 +2,9 @@ package com.valmere.escrow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.ApiClient;
-import com.valmere.escrow.cluster.api.ApiResponse;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.ApiResponse;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.systemtests.OpenApiChecker.Operation;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;

@@ -4,10 +4,10 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.valmere.escrow.cluster.api.ApiResponse;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.api.HubClient.Compensation;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.api.ApiResponse;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.api.HubClient.Compensation;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;

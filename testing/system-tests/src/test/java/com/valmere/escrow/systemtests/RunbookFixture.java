@@ -4,11 +4,11 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.supplier.StandInSupplier;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.api.Till;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;

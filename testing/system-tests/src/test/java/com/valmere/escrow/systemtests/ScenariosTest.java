@@ -2,9 +2,9 @@ package com.valmere.escrow.systemtests;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.local.LocalNetwork;
-import com.valmere.escrow.cluster.local.PortReservation;
+import com.valmere.escrow.admin.process.PortReservation;
+import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.localcluster.LocalNetwork;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.ExecutableDocument;
 import com.valmere.escrow.systemtests.harness.StartsChain;

@@ -3,9 +3,9 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.supplier.StandInSupplier;
-import com.valmere.escrow.cluster.supplier.StandInSupplier.Behavior;
+import com.valmere.escrow.admin.api.Till;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier.Behavior;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;

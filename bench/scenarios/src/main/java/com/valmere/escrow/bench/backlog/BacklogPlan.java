@@ -1,7 +1,7 @@
 package com.valmere.escrow.bench.backlog;
 
-import com.valmere.escrow.cluster.config.NodeConfig;
-import com.valmere.escrow.cluster.node.DataDirectoryLock;
+import com.valmere.escrow.node.DataDirectoryLock;
+import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.traffic.Traffic;

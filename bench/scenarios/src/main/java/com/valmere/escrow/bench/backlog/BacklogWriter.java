@@ -1,9 +1,9 @@
 package com.valmere.escrow.bench.backlog;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.check.HistoryDigest;
 import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.check.TotalsChecksum;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;

@@ -1,8 +1,8 @@
 package com.valmere.escrow.bench.backlog;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.directory.DirectoryReplica;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.allowances.DirectoryReplica;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StoppedReplica;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;

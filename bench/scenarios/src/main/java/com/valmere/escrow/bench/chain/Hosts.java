@@ -1,8 +1,8 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.config.Deployment;
-import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;

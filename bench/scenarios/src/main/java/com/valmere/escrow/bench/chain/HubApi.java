@@ -1,8 +1,8 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.api.ApiClient;
-import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

@@ -1,8 +1,8 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.config.NodePlacement;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.Arrays;

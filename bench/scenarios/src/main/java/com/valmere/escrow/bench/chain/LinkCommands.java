@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;

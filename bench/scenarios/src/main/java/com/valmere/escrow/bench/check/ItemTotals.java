@@ -1,9 +1,9 @@
 package com.valmere.escrow.bench.check;
 
+import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
-import com.valmere.escrow.cluster.api.ApiClient;
 import com.valmere.escrow.traffic.Product;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.distributed;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.check.Errors;
@@ -14,7 +15,6 @@ import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
 import com.valmere.escrow.bench.scenario.TrafficSettings;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.traffic.Product;
 import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package com.valmere.escrow.bench.distributed;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.AuditResult;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.check.ItemTotals;
 import com.valmere.escrow.bench.check.TotalsChecksum;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.traffic.Product;
 import java.time.Duration;
 import java.util.Iterator;

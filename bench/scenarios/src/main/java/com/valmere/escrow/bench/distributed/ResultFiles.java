@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.distributed;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;
 import java.io.InputStream;

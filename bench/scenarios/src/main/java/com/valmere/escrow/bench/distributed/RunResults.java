@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.distributed;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.check.StockEvents;
 import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
@@ -9,7 +10,6 @@ import com.valmere.escrow.bench.load.TimeSeries;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.PeakScenario;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.Product;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package com.valmere.escrow.bench.emulation;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.HubApi;
-import com.valmere.escrow.cluster.CommandException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

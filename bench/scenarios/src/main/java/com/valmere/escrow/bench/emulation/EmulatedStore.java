@@ -2,7 +2,7 @@ package com.valmere.escrow.bench.emulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.cluster.config.Regions;
+import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;

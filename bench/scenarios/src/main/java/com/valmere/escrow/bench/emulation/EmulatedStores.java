@@ -1,11 +1,11 @@
 package com.valmere.escrow.bench.emulation;
 
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.Secrets;
 import com.valmere.escrow.bench.chain.HubApi;
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.config.ChainSettings;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.config.NodeConfig;
-import com.valmere.escrow.cluster.config.Secrets;
+import com.valmere.escrow.node.config.ChainSettings;
+import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;

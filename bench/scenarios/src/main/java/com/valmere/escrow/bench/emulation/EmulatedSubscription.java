@@ -2,11 +2,11 @@ package com.valmere.escrow.bench.emulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.directory.Cursor;
-import com.valmere.escrow.directory.Page;
-import com.valmere.escrow.directory.Subscription;
-import com.valmere.escrow.directory.wire.DirectoryMessage;
-import com.valmere.escrow.directory.wire.PageResponse;
+import com.valmere.escrow.allowances.Cursor;
+import com.valmere.escrow.allowances.Page;
+import com.valmere.escrow.allowances.Subscription;
+import com.valmere.escrow.allowances.wire.DirectoryMessage;
+import com.valmere.escrow.allowances.wire.PageResponse;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.failover;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
@@ -13,7 +14,6 @@ import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.CheckedRun;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.TrafficSettings;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.OperationMix;

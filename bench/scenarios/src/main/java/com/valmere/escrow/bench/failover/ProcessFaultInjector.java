@@ -1,7 +1,7 @@
 package com.valmere.escrow.bench.failover;
 
 import com.valmere.escrow.bench.chain.Chain;
-import com.valmere.escrow.cluster.local.LocalCluster;
+import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.load;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.ChainClient;
 import com.valmere.escrow.bench.chain.ChainImport;
@@ -7,7 +8,6 @@ import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.check.Acknowledgements;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.check.HubCheck;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;

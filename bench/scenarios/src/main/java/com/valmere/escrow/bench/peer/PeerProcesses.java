@@ -1,8 +1,8 @@
 package com.valmere.escrow.bench.peer;
 
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.Polling;
-import com.valmere.escrow.cluster.local.PortReservation;
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.File;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.peer;
 
-import com.valmere.escrow.cluster.FileTrees;
+import com.valmere.escrow.admin.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

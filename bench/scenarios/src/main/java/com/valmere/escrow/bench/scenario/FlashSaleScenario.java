@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.scenario;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
@@ -9,7 +10,6 @@ import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
 import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;

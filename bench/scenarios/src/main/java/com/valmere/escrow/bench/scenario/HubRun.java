@@ -1,5 +1,6 @@
 package com.valmere.escrow.bench.scenario;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.AuditResult;
 import com.valmere.escrow.bench.chain.ChainImport;
 import com.valmere.escrow.bench.chain.HubApi;
@@ -9,7 +10,6 @@ import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.emulation.Drivers;
 import com.valmere.escrow.bench.emulation.EmulatedStore;
 import com.valmere.escrow.bench.emulation.EmulatedStores;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.Inventory;
 import com.valmere.escrow.traffic.Traffic;

@@ -1,12 +1,12 @@
 package com.valmere.escrow.bench.scenario;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.NewCatalog;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.emulation.Drivers;
 import com.valmere.escrow.bench.emulation.EmulatedStores;
-import com.valmere.escrow.cluster.CommandException;
 import com.valmere.escrow.traffic.Members;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.Product;

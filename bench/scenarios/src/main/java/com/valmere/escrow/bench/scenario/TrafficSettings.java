@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.scenario;
 
-import com.valmere.escrow.cluster.CommandException;
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.traffic.BasketFile;
 import com.valmere.escrow.traffic.BasketHistory;
 import com.valmere.escrow.traffic.BasketModel;

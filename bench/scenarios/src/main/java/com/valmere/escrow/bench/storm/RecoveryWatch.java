@@ -1,11 +1,11 @@
 package com.valmere.escrow.bench.storm;
 
+import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.storm.Recovery.Milestone;
 import com.valmere.escrow.bench.storm.Recovery.Sample;
-import com.valmere.escrow.cluster.ParallelTasks;
 import com.valmere.escrow.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package com.valmere.escrow.bench.storm;
 
+import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.scenario.CheckedRun;
-import com.valmere.escrow.cluster.CommandException;
-import com.valmere.escrow.cluster.proxy.LinkEnd;
-import com.valmere.escrow.cluster.proxy.LinkShape;
+import com.valmere.escrow.localcluster.proxy.LinkEnd;
+import com.valmere.escrow.localcluster.proxy.LinkShape;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

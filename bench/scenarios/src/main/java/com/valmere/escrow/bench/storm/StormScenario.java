@@ -1,11 +1,11 @@
 package com.valmere.escrow.bench.storm;
 
+import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.CheckedRun;
 import com.valmere.escrow.bench.scenario.Figures;
-import com.valmere.escrow.cluster.config.NodePlacement;
 import com.valmere.escrow.replication.io.IoTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;

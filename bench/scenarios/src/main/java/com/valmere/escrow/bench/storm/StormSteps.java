@@ -1,5 +1,8 @@
 package com.valmere.escrow.bench.storm;
 
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.launch.NodeProcesses;
 import com.valmere.escrow.bench.backlog.Backlog;
 import com.valmere.escrow.bench.backlog.BacklogPlan;
 import com.valmere.escrow.bench.chain.Call;
@@ -16,9 +19,6 @@ import com.valmere.escrow.bench.distributed.ResultFiles;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
-import com.valmere.escrow.cluster.ParallelTasks;
-import com.valmere.escrow.cluster.config.NodePlacement;
-import com.valmere.escrow.cluster.process.NodeProcesses;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.Inventory;

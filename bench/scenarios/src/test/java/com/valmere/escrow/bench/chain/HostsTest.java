@@ -3,8 +3,8 @@ package com.valmere.escrow.bench.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.valmere.escrow.cluster.config.ChainSettings;
-import com.valmere.escrow.cluster.config.HostLayout;
+import com.valmere.escrow.admin.deployment.HostLayout;
+import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.Timeouts;
 import java.util.List;
 import java.util.Set;

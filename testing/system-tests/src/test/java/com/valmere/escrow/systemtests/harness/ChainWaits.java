@@ -3,9 +3,9 @@ package com.valmere.escrow.systemtests.harness;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.ApiClient;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
+import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.systemtests.harness;
 
-import com.valmere.escrow.cluster.node.JvmOptions;
+import com.valmere.escrow.node.JvmOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

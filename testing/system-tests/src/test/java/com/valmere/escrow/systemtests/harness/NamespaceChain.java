@@ -2,9 +2,9 @@ package com.valmere.escrow.systemtests.harness;
 
 import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 
-import com.valmere.escrow.cluster.ParallelTasks;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;

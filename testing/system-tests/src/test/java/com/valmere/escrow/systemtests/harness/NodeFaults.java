@@ -3,7 +3,7 @@ package com.valmere.escrow.systemtests.harness;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.api.NodeStatus;
+import com.valmere.escrow.admin.api.NodeStatus;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.InterruptedIOException;

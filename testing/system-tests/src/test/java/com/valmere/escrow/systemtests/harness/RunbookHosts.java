@@ -1,9 +1,9 @@
 package com.valmere.escrow.systemtests.harness;
 
-import com.valmere.escrow.cluster.ParallelTasks;
-import com.valmere.escrow.cluster.config.DeploymentDirectory;
-import com.valmere.escrow.cluster.local.PortReservation;
-import com.valmere.escrow.cluster.process.NodeProcesses;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.launch.NodeProcesses;
+import com.valmere.escrow.admin.process.PortReservation;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

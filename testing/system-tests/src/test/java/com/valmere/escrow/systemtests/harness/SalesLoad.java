@@ -2,9 +2,9 @@ package com.valmere.escrow.systemtests.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.cluster.Polling;
-import com.valmere.escrow.cluster.api.ApiResponse;
-import com.valmere.escrow.cluster.api.Till;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.ApiResponse;
+import com.valmere.escrow.admin.api.Till;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

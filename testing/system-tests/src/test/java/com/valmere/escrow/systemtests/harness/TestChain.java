@@ -1,16 +1,16 @@
 package com.valmere.escrow.systemtests.harness;
 
-import com.valmere.escrow.cluster.FileTrees;
-import com.valmere.escrow.cluster.api.DeploymentClient;
-import com.valmere.escrow.cluster.api.HubClient;
-import com.valmere.escrow.cluster.api.Till;
-import com.valmere.escrow.cluster.config.ChainSettings;
-import com.valmere.escrow.cluster.local.LocalCluster;
-import com.valmere.escrow.cluster.local.LocalLinks;
-import com.valmere.escrow.cluster.local.LocalNetwork;
-import com.valmere.escrow.cluster.local.TemporaryCluster;
-import com.valmere.escrow.cluster.supplier.StandInSupplier;
+import com.valmere.escrow.admin.FileTrees;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.localcluster.LocalLinks;
+import com.valmere.escrow.localcluster.LocalNetwork;
+import com.valmere.escrow.localcluster.TemporaryCluster;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
 import java.io.IOException;

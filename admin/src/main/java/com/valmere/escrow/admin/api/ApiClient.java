@@ -1,0 +1,142 @@
+package com.valmere.escrow.admin.api;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.runtime.http.Json;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends blocking JSON requests to a set of equivalent nodes: those of one store, or of the hubs. Thread-safe.
+ *
+ * <p>A request body is a {@code byte[]} of JSON, or any object that {@link Json#MAPPER} serializes.
+ */
+public final class ApiClient {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(35);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private final HttpClient httpClient;
+    private final List<URI> urls;
+    private final String token;
+    private final AtomicInteger preferredUrlIndex = new AtomicInteger();
+
+    /** Uses the first of {@code urls} until it fails. */
+    public ApiClient(HttpClient httpClient, List<URI> urls, String token) {
+        this.httpClient = httpClient;
+        this.urls = List.copyOf(urls);
+        this.token = token;
+    }
+
+    public static String encodePathSegment(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    public List<URI> getUrls() {
+        return urls;
+    }
+
+    /** Returns a client of the same nodes that starts at the node {@code urlIndex}, modulo their number. */
+    public ApiClient withPreferredUrl(int urlIndex) {
+        ApiClient client = new ApiClient(httpClient, urls, token);
+        client.preferredUrlIndex.set(urlIndex % urls.size());
+        return client;
+    }
+
+    /** Returns the body of a successful GET. */
+    public JsonNode getJson(String path) {
+        return sendRequest("GET", path, null).requireSuccess();
+    }
+
+    public ApiResponse sendRequest(String method, String path, @Nullable Object body) {
+        return sendRequest(method, path, body, Map.of());
+    }
+
+    /**
+     * Repeats the request at node after node until its outcome is known. Throws a {@link CommandException} after a
+     * minute, or at once if every node refuses the connection.
+     */
+    public ApiResponse sendRequest(String method, String path, @Nullable Object body, Map<String, String> headers) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        int refusalCount = 0;
+        for (int urlIndex = preferredUrlIndex.get(); ; urlIndex = (urlIndex + 1) % urls.size()) {
+            String failure;
+            try {
+                ApiResponse response = sendToNode(urls.get(urlIndex), method, path, body, headers, REQUEST_TIMEOUT);
+                if (!response.isRetryable()) {
+                    preferredUrlIndex.set(urlIndex);
+                    return response;
+                }
+                refusalCount = 0;
+                failure = response.toString();
+            } catch (IOException e) {
+                refusalCount =
+                        e instanceof ConnectException || e instanceof SSLHandshakeException ? refusalCount + 1 : 0;
+                if (refusalCount == urls.size()) {
+                    throw new CommandException(describeRefusal(e), e);
+                }
+                failure = urls.get(urlIndex) + ": " + e;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CommandException(method + " " + path + " got no answer in " + RETRY_TIMEOUT.toSeconds()
+                        + " s. Check that two of the three replicas run and are connected. Last error: " + failure);
+            }
+            Polling.sleep(refusalCount == 0 ? RETRY_INTERVAL : Duration.ZERO);
+        }
+    }
+
+    /** Makes one attempt at the preferred node, and returns any response. */
+    public ApiResponse sendOnce(String method, String path, @Nullable Object body, Duration timeout)
+            throws IOException {
+        return sendToNode(urls.get(preferredUrlIndex.get()), method, path, body, Map.of(), timeout);
+    }
+
+    private String describeRefusal(IOException refusal) {
+        return refusal instanceof SSLHandshakeException
+                ? "the TLS handshake with " + urls.getFirst() + " failed: " + refusal.getMessage()
+                        + ". Pass the deployment's ca.pem with --ca-file."
+                : "no node accepts connections at " + urls.getFirst()
+                        + (urls.size() > 1 ? " or at its " + (urls.size() - 1) + " alternatives" : "")
+                        + ". If the cluster is stopped, start it ('escrow cluster up --dir DIR' for a local one).";
+    }
+
+    private ApiResponse sendToNode(
+            URI nodeUrl,
+            String method,
+            String path,
+            @Nullable Object body,
+            Map<String, String> headers,
+            Duration timeout)
+            throws IOException {
+        URI url = nodeUrl.resolve(path);
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
+        if (body == null) {
+            request.method(method, HttpRequest.BodyPublishers.noBody());
+        } else {
+            byte[] json = body instanceof byte[] bytes ? bytes : Json.MAPPER.writeValueAsBytes(body);
+            request.method(method, HttpRequest.BodyPublishers.ofByteArray(json))
+                    .header("Content-Type", "application/json");
+        }
+        headers.forEach(request::setHeader);
+        try {
+            HttpResponse<byte[]> response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+            return new ApiResponse(url, response.statusCode(), response.headers(), response.body());
+        } catch (InterruptedException e) {
+            throw CommandException.ofInterruption(e);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package com.valmere.escrow.admin.api;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.deployment.Deployment;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.deployment.Secrets;
+import com.valmere.escrow.admin.deployment.TokenName;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.NodeId.Role;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** Reaches the nodes of a deployment, local or not, with the addresses and tokens that it had when it was opened. */
+public final class DeploymentClient implements AutoCloseable {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Deployment deployment;
+    private final Secrets secrets;
+    private final HttpClient httpClient;
+
+    public DeploymentClient(DeploymentDirectory directory) throws IOException {
+        requireDeployment(directory);
+        deployment = directory.readDeployment();
+        secrets = directory.readSecrets();
+        httpClient = HttpClients.createTrusting(directory.getAuthorityCertificatesFile());
+    }
+
+    public static void requireDeployment(DeploymentDirectory directory) {
+        if (!directory.exists()) {
+            throw new CommandException(directory.root() + " holds no cluster. Check --dir, or create one with"
+                    + " 'escrow cluster up --dir " + directory.root() + "' or 'escrow init'.");
+        }
+    }
+
+    public Deployment getDeployment() {
+        return deployment;
+    }
+
+    public String getAdminToken() {
+        return secrets.getToken(TokenName.ADMIN);
+    }
+
+    public String getTillToken(int store) {
+        return secrets.getToken(TokenName.ofTill(store));
+    }
+
+    /** Returns a client of all hub nodes. */
+    public HubClient createHubClient() {
+        return new HubClient(createClient(deployment.getNodes(Role.HUB)));
+    }
+
+    /** Returns a client of the nodes of one hub. */
+    public HubClient createHubClient(int hub) {
+        return new HubClient(createClient(deployment.getNodes(Role.HUB).stream()
+                .filter(node -> node.id().replica() == hub)
+                .toList()));
+    }
+
+    public ApiClient createStoreClient(int store) {
+        return createClient(NodeId.ofStore(store, 1).getGroupMembers().stream()
+                .map(deployment::getNode)
+                .toList());
+    }
+
+    public ApiClient createNodeClient(NodeId node) {
+        return createClient(List.of(deployment.getNode(node)));
+    }
+
+    /** Returns the body of one GET of {@code path}, or nothing if {@code node} does not answer 2xx in a few seconds. */
+    public Optional<ApiResponse> probeNode(NodePlacement node, String path) {
+        try {
+            return Optional.of(createClient(List.of(node)).sendOnce("GET", path, null, PROBE_TIMEOUT))
+                    .filter(ApiResponse::isSuccess);
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the body of the node's {@code GET /v1/status}, or nothing if the node does not answer. */
+    public Optional<JsonNode> probeStatus(NodePlacement node) {
+        return probeNode(node, "/v1/status").map(ApiResponse::parseJson);
+    }
+
+    /** Returns whether {@code node} is ready and, if it belongs to a store, in the mode "connected". */
+    public boolean isConnected(NodePlacement node) {
+        if (probeNode(node, "/readyz").isEmpty()) {
+            return false;
+        }
+        return node.id().role() == Role.HUB
+                || probeStatus(node)
+                        .map(status -> status.path("mode").asString(""))
+                        .equals(Optional.of("connected"));
+    }
+
+    /** Returns false also if the store node does not answer, or has no quorum. */
+    public boolean isSuperseded(NodePlacement node) {
+        return probeNode(node, "/v1/log-summary")
+                .filter(response ->
+                        response.parseJson().required("is_superseded").asBoolean())
+                .isPresent();
+    }
+
+    private ApiClient createClient(List<NodePlacement> nodes) {
+        NodeId first = nodes.getFirst().id();
+        return new ApiClient(
+                httpClient,
+                nodes.stream().map(NodePlacement::getUrl).toList(),
+                first.role() == Role.HUB ? getAdminToken() : getTillToken(first.group()));
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+}

@@ -1,0 +1,140 @@
+package com.valmere.escrow.admin.audit;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.ApiClient;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.audit.AuditReport.Verdict;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.runtime.http.Json;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Has each hub recompute its balances from its archive, and compares the stores' slices with the hubs' record. */
+public final class Audit {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Longer than a report and an upload take, so that a repeated attempt finds recent operations settled. */
+    private static final int RETRY_DELAY_MS = 1_500;
+
+    private final ApiClient hubs;
+    private final @Nullable DeploymentClient deployment;
+    private final @Nullable SliceComparison slices;
+
+    private Audit(HubClient hubs, @Nullable DeploymentClient deployment) {
+        this.hubs = hubs.api();
+        this.deployment = deployment;
+        this.slices = deployment == null ? null : new SliceComparison(deployment);
+    }
+
+    /** Audits hubs and stores. No new attempt at what is unsettled starts after {@code timeout}. */
+    public static AuditReport auditChain(DeploymentClient deployment, Duration timeout) {
+        return new Audit(deployment.createHubClient(), deployment).runAttempts(timeout);
+    }
+
+    public static AuditReport auditHubs(HubClient hubs, Duration timeout) {
+        return new Audit(hubs, null).runAttempts(timeout);
+    }
+
+    /**
+     * Has the ledger record what the lost operations of rebuilt stores did, which is whatever the history does not
+     * explain. It changes no balance, and does nothing without such a gap. Returns whether a hub could be audited.
+     */
+    public static boolean bookGaps(HubClient hubs) {
+        return new Audit(hubs, null)
+                .requestHubAudits("book_gaps=1&delay_ms=" + RETRY_DELAY_MS).stream()
+                        .anyMatch(audit -> audit.error() == null);
+    }
+
+    /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
+    public static long pruneHistory(HubClient hubs, int retentionDays) {
+        return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays)
+                .required("pruned_operation_count")
+                .asLong();
+    }
+
+    private AuditReport runAttempts(Duration timeout) {
+        long startNanos = System.nanoTime();
+        for (int attempt = 0; ; attempt++) {
+            AuditReport report = createReport(requestHubAudits("delay_ms=" + (attempt == 0 ? 0 : RETRY_DELAY_MS)));
+            // A store that still moves at the third attempt is selling, and more attempts would not change that.
+            boolean awaitsStores = slices != null && slices.hasUnsettledNodes() && attempt < 2;
+            boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.isPassed() && !awaitsStores);
+            if (isFinal || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                return report;
+            }
+            Polling.sleep(Duration.ofMillis(RETRY_DELAY_MS / 2));
+        }
+    }
+
+    private List<HubAudit> requestHubAudits(String query) {
+        return List.of(Json.MAPPER.treeToValue(runJob(hubs, "audits", query).required("hubs"), HubAudit[].class));
+    }
+
+    private static JsonNode runJob(ApiClient hubs, String kind, String query) {
+        String path = "/v1/" + kind + "/" + UUID.randomUUID() + "?" + query;
+        JsonNode state;
+        do {
+            state = hubs.sendRequest("PUT", path, null).requireSuccess();
+        } while (state.required("is_running").asBoolean());
+        return state;
+    }
+
+    private AuditReport createReport(List<HubAudit> hubAudits) {
+        List<String> differences = new ArrayList<>();
+        List<String> unverified = new ArrayList<>();
+        for (HubAudit audit : hubAudits) {
+            String prefix = "hub " + audit.hub() + ": ";
+            audit.differences().forEach(difference -> differences.add(prefix + describeDifference(difference)));
+            if (audit.differenceCount() > audit.differences().size()) {
+                differences.add(
+                        prefix + (audit.differenceCount() - audit.differences().size()) + " more differences");
+            }
+            if (!audit.unbookedStores().isEmpty() && audit.differenceCount() + audit.pendingGiftCardCount() > 0) {
+                unverified.add(prefix + "the history gaps of rebuilt stores " + audit.unbookedStores()
+                        + " may explain this; book them with 'escrow audit --book-gaps'");
+            }
+            if (audit.error() != null) {
+                unverified.add(prefix + audit.error());
+            }
+            if (audit.pendingGiftCardCount() > 0) {
+                unverified.add(
+                        prefix + "the issue of " + audit.pendingGiftCardCount() + " gift cards is not archived yet");
+            }
+        }
+        if (slices != null) {
+            differences.addAll(slices.compareStores(hubAudits));
+        }
+        try {
+            differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
+            if (deployment != null) {
+                differences.addAll(SalvageChecks.checkStores(deployment, DEFAULT_TIMEOUT));
+            }
+        } catch (CommandException e) {
+            unverified.add("the stores' logs: " + e.getMessage());
+        }
+        Verdict verdict = unverified.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE;
+        return new AuditReport(
+                differences.isEmpty() ? verdict : Verdict.DIFFERENT,
+                hubAudits.stream().map(HubAudit::withoutSlices).toList(),
+                slices == null ? 0 : slices.getComparedStoreCount(),
+                differences,
+                unverified,
+                slices == null ? List.of() : slices.describeSkippedNodes());
+    }
+
+    private static String describeDifference(HubAudit.Difference difference) {
+        return "%s %s: %s is %s in the ledger, and %d by the history"
+                .formatted(
+                        difference.kind(),
+                        difference.name(),
+                        difference.field(),
+                        difference.ledgerValue() == null ? "absent" : difference.ledgerValue(),
+                        difference.historyValue());
+    }
+}

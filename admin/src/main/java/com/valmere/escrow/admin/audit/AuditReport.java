@@ -1,0 +1,37 @@
+package com.valmere.escrow.admin.audit;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.valmere.escrow.hub.archive.audit.HubAudit;
+import java.util.List;
+
+/**
+ * The outcome of an audit.
+ *
+ * @param hubs each hub's counts, without slice digests
+ * @param comparedStoreCount the stores whose slices were compared at one of their nodes or more
+ * @param differences every disagreement that was found
+ * @param unverified what kept a hub's balances from being compared
+ * @param skippedStores the stores and store nodes that were not compared, and why
+ */
+public record AuditReport(
+        Verdict verdict,
+        List<HubAudit> hubs,
+        int comparedStoreCount,
+        List<String> differences,
+        List<String> unverified,
+        List<String> skippedStores) {
+
+    /** A store that is selling or cut off cannot be compared, and does not keep an audit from passing. */
+    public enum Verdict {
+        @JsonProperty("passed")
+        PASSED,
+        @JsonProperty("different")
+        DIFFERENT,
+        @JsonProperty("incomplete")
+        INCOMPLETE
+    }
+
+    public boolean isPassed() {
+        return verdict == Verdict.PASSED;
+    }
+}

@@ -1,0 +1,50 @@
+package com.valmere.escrow.admin.audit;
+
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.admin.salvage.DeploymentAccess;
+import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.Salvage;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Finds the acknowledged operations that no hub will get without a salvage. The sums cannot show them. */
+final class SalvageChecks {
+    private static final String ADVICE = "; see 'escrow store salvage'";
+
+    private SalvageChecks() {}
+
+    /** Compares every store's logs with the hubs. It also sees a store that is cut off from them. */
+    static List<String> checkStores(DeploymentClient deployment, Duration timeout) {
+        return new Salvage(new DeploymentAccess(deployment), timeout, _ -> {})
+                .diagnoseStores(deployment.getDeployment().getStores()).stream()
+                        .flatMap(Diagnosis::describeFindings)
+                        .map(finding -> finding + ADVICE)
+                        .toList();
+    }
+
+    /** Returns what old copies have reported to the hubs, unless a later rebuild has declared their disks lost. */
+    static List<String> checkHubs(HubClient hubs) {
+        Map<Integer, Instant> reportTimeByStore = new TreeMap<>();
+        // These two kinds come first, in this order.
+        hubs.streamList("/v1/discrepancies?consistency=stale", "discrepancies")
+                .takeWhile(entry -> Set.of("unmerged_operations", "history_gap")
+                        .contains(entry.required("kind").asString()))
+                .forEach(entry -> {
+                    int store = entry.required("store").asInt();
+                    Instant time = Instant.parse(entry.required("recorded_at").asString());
+                    if (entry.required("kind").asString().equals("unmerged_operations")) {
+                        reportTimeByStore.put(store, time);
+                    } else if (time.isAfter(reportTimeByStore.getOrDefault(store, time))) {
+                        reportTimeByStore.remove(store);
+                    }
+                });
+        return reportTimeByStore.keySet().stream()
+                .map(store -> "store " + store + " has reported operations that the hubs cannot merge" + ADVICE)
+                .toList();
+    }
+}

@@ -1,0 +1,197 @@
+package com.valmere.escrow.admin.deployment;
+
+import com.valmere.escrow.admin.LockFile;
+import com.valmere.escrow.node.config.ChainSettings;
+import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.Address;
+import com.valmere.escrow.transport.security.CertifiedKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * The files of a deployment. A host needs only the {@code nodes/<id>} directories of its own nodes.
+ *
+ * <pre>
+ * deployment.json               the {@link Deployment}; written last, so that it marks a complete directory
+ * secrets.json                  the {@link Secrets}
+ * ca.pem                        the authorities' certificates, for HTTPS clients
+ * nodes/ID/node.json            the {@link NodeConfig}
+ * nodes/ID/credentials.json     the node's key and token hashes; a running node reloads it
+ * </pre>
+ *
+ * <p>Changes hold a file lock, so that several processes may make them concurrently.
+ */
+public record DeploymentDirectory(Path root) {
+    private static final String CREDENTIALS_FILE = "credentials.json";
+
+    private interface NodeWriter {
+        void writeFiles(NodePlacement node) throws IOException;
+    }
+
+    public boolean exists() {
+        return Files.exists(getDeploymentFile());
+    }
+
+    /** Generates secrets, and writes every node's configuration and credentials. Creates no data directory. */
+    public void create(Deployment deployment) throws IOException {
+        applyLocked(() -> {
+            if (exists()) {
+                throw new IOException(root + " already holds a deployment");
+            }
+            return writeNodes(deployment, Secrets.generate(), deployment.nodes());
+        });
+    }
+
+    /** Adds the three nodes of a new store. No other node's files change. */
+    public Deployment addStore(List<NodePlacement> storeNodes) throws IOException {
+        return applyLocked(() -> {
+            Deployment deployment = readDeployment();
+            List<NodePlacement> nodes = new ArrayList<>(deployment.nodes());
+            nodes.addAll(storeNodes);
+            return writeNodes(new Deployment(deployment.settings(), nodes), readSecrets(), storeNodes);
+        });
+    }
+
+    /** Removes the nodes of a retired store from the deployment. Their files stay. */
+    public void removeStore(int store) throws IOException {
+        applyLocked(() -> {
+            Deployment deployment = readDeployment();
+            List<NodePlacement> nodes = new ArrayList<>(deployment.nodes());
+            nodes.removeIf(node -> NodeId.ofStore(store, 1).getGroupMembers().contains(node.id()));
+            return writeNodes(new Deployment(deployment.settings(), nodes), readSecrets(), List.of());
+        });
+    }
+
+    /**
+     * Replaces the deployment, and rewrites the files of its nodes. Tokens and data stay. A running node uses its new
+     * configuration after a restart.
+     */
+    public void update(Deployment deployment) throws IOException {
+        applyLocked(() -> {
+            ChainSettings previous = readDeployment().settings();
+            if (previous.shardCount() != deployment.settings().shardCount()
+                    || previous.initialStoreCount() != deployment.settings().initialStoreCount()) {
+                throw new IllegalArgumentException("shard_count must stay " + previous.shardCount()
+                        + ", and initial_store_count must stay " + previous.initialStoreCount());
+            }
+            return writeNodes(deployment, readSecrets(), deployment.nodes());
+        });
+    }
+
+    public Deployment readDeployment() throws IOException {
+        return ConfigFiles.readJson(getDeploymentFile(), Deployment.class);
+    }
+
+    public Secrets readSecrets() throws IOException {
+        if (!Files.exists(getSecretsFile())) {
+            throw new IOException(getSecretsFile() + " does not exist. This command needs the directory that"
+                    + " 'escrow init' wrote, and not a host's part of it.");
+        }
+        return ConfigFiles.readJson(getSecretsFile(), Secrets.class);
+    }
+
+    public Path getConfigFile(NodeId node) {
+        return root.resolve("nodes", node.toString(), "node.json");
+    }
+
+    public Path getCredentialsFile(NodeId node) {
+        return getConfigFile(node).resolveSibling(CREDENTIALS_FILE);
+    }
+
+    public Path getDataDirectory(NodePlacement node) {
+        return root.resolve(node.dataDirectory());
+    }
+
+    public Path getAuthorityCertificatesFile() {
+        return root.resolve("ca.pem");
+    }
+
+    <T> T applyLocked(LockFile.Change<T> change) throws IOException {
+        return new LockFile(Files.createDirectories(root), "deployment.lock").applyLocked(change);
+    }
+
+    /** Saves {@code secrets}, then issues new credentials to {@code nodes}. */
+    void writeCredentials(Secrets secrets, List<NodePlacement> nodes) throws IOException {
+        ConfigFiles.writeJson(getSecretsFile(), secrets);
+        ConfigFiles.writeText(
+                getAuthorityCertificatesFile(),
+                secrets.authorities().stream()
+                        .map(DeploymentDirectory::formatPem)
+                        .collect(Collectors.joining()));
+        writeInParallel(
+                nodes, node -> ConfigFiles.writeJson(getCredentialsFile(node.id()), secrets.issueCredentials(node)));
+    }
+
+    private Deployment writeNodes(Deployment deployment, Secrets secrets, List<NodePlacement> nodes)
+            throws IOException {
+        nodes.forEach(node -> secrets.generateMissingTokens(node.id()));
+        writeCredentials(secrets, nodes);
+        Map<NodeId, NodePlacement> placements =
+                deployment.nodes().stream().collect(Collectors.toMap(NodePlacement::id, Function.identity()));
+        writeInParallel(
+                nodes,
+                node -> ConfigFiles.writeJson(
+                        getConfigFile(node.id()), createConfig(node, placements, deployment.settings())));
+        ConfigFiles.writeJson(getDeploymentFile(), deployment);
+        return deployment;
+    }
+
+    private static NodeConfig createConfig(
+            NodePlacement node, Map<NodeId, NodePlacement> placements, ChainSettings settings) {
+        Map<NodeId, Address> peers = new LinkedHashMap<>();
+        for (NodeId peer : Deployment.listDialTargets(node.id(), settings.shardCount())) {
+            Address advertisedAddress =
+                    Objects.requireNonNull(placements.get(peer)).getPeerAddress();
+            peers.put(peer, node.dialOverrides().getOrDefault(peer, advertisedAddress));
+        }
+        return new NodeConfig(
+                node.id(),
+                node.region(),
+                node.peerListenAddress(),
+                node.httpListenAddress(),
+                Path.of("..", "..").resolve(node.dataDirectory()).toString(),
+                CREDENTIALS_FILE,
+                peers,
+                node.id().role() == NodeId.Role.HUB ? settings : settings.withoutReceivers());
+    }
+
+    private static void writeInParallel(List<NodePlacement> nodes, NodeWriter writer) throws IOException {
+        try {
+            nodes.parallelStream().forEach(node -> {
+                try {
+                    writer.writeFiles(node);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static String formatPem(CertifiedKey key) {
+        return "-----BEGIN CERTIFICATE-----\n"
+                + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(key.certificate())
+                + "\n-----END CERTIFICATE-----\n";
+    }
+
+    Path getDeploymentFile() {
+        return root.resolve("deployment.json");
+    }
+
+    Path getSecretsFile() {
+        return root.resolve("secrets.json");
+    }
+}

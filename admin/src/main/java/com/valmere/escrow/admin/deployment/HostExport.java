@@ -1,0 +1,64 @@
+package com.valmere.escrow.admin.deployment;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.node.config.ExtendedCertificate;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Copies the part of a {@link DeploymentDirectory} that a host needs, which holds no secret of another host. */
+public record HostExport(DeploymentDirectory source, Deployment deployment) {
+    private static final int PARALLEL_TASK_COUNT = 32;
+
+    /** Writes each host's files to the subdirectory of {@code outputDirectory} that has the host's name. */
+    public void exportAllHosts(Path outputDirectory) {
+        ParallelTasks.runAll(deployment.groupNodesByHost().entrySet(), PARALLEL_TASK_COUNT, host -> {
+            try {
+                exportHost(host.getValue(), outputDirectory.resolve(host.getKey()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** Replaces each file atomically, so {@code outputDirectory} may be the directory of running nodes. */
+    public void exportHost(List<NodePlacement> hostNodes, Path outputDirectory) throws IOException {
+        DeploymentDirectory target = new DeploymentDirectory(outputDirectory);
+        if (Files.exists(target.getSecretsFile())) {
+            throw new CommandException(outputDirectory + " holds a whole deployment. Export to another directory.");
+        }
+        for (NodePlacement node : hostNodes) {
+            copyFile(source.getConfigFile(node.id()), target.getConfigFile(node.id()));
+            copyFile(source.getCredentialsFile(node.id()), target.getCredentialsFile(node.id()));
+            Path certificateFile = ExtendedCertificate.getFile(source.getCredentialsFile(node.id()));
+            if (Files.exists(certificateFile)) {
+                copyFile(certificateFile, ExtendedCertificate.getFile(target.getCredentialsFile(node.id())));
+            }
+        }
+        copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());
+        ConfigFiles.writeJson(target.getDeploymentFile(), selectPeers(hostNodes));
+    }
+
+    /** Returns the hubs and the stores of {@code hostNodes}, so that a host's files do not grow with the chain. */
+    private Deployment selectPeers(List<NodePlacement> hostNodes) {
+        Set<NodeId> groupMembers = hostNodes.stream()
+                .flatMap(node -> node.id().getGroupMembers().stream())
+                .collect(Collectors.toSet());
+        return new Deployment(
+                deployment.settings().withoutReceivers(),
+                deployment.nodes().stream()
+                        .filter(node -> node.id().role() == NodeId.Role.HUB || groupMembers.contains(node.id()))
+                        .toList());
+    }
+
+    private static void copyFile(Path source, Path target) throws IOException {
+        ConfigFiles.writeText(target, Files.readString(source));
+    }
+}

@@ -1,0 +1,104 @@
+package com.valmere.escrow.admin.deployment;
+
+import com.valmere.escrow.protocol.GiftCardHasher;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.security.CertificateAuthority;
+import com.valmere.escrow.transport.security.CertificateSubject;
+import com.valmere.escrow.transport.security.CertifiedKey;
+import com.valmere.escrow.transport.security.NodeCredentials;
+import com.valmere.escrow.transport.security.TokenHash;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The content of a deployment's {@code secrets.json}, which stays with the operator. Its collections are mutable.
+ *
+ * @param authorities the trusted authorities, oldest first: one, or two during a rotation
+ * @param issuerIndex the authority that issues certificates
+ * @param tokens the valid tokens by {@link TokenName}, newest first
+ * @param generations the current certificate generation of each node that was ever revoked
+ * @param giftCardSecret for the stores' {@link GiftCardHasher}. It never changes, because every card's key depends on it.
+ */
+public record Secrets(
+        List<CertifiedKey> authorities,
+        int issuerIndex,
+        Map<String, List<String>> tokens,
+        Map<NodeId, Integer> generations,
+        byte[] giftCardSecret) {
+    private static final int TOKEN_SIZE_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    static Secrets generate() {
+        return new Secrets(
+                new ArrayList<>(List.of(CertificateAuthority.generateAuthorityKey())),
+                0,
+                new TreeMap<>(),
+                new HashMap<>(),
+                generateBytes(GiftCardHasher.SECRET_SIZE_BYTES));
+    }
+
+    Secrets withIssuerIndex(int index) {
+        return new Secrets(authorities, index, tokens, generations, giftCardSecret);
+    }
+
+    /** Returns the newest token of {@code name}. */
+    public String getToken(TokenName name) {
+        return getValidTokens(name).getFirst();
+    }
+
+    public List<String> getValidTokens(TokenName name) {
+        List<String> validTokens = tokens.get(name.toString());
+        if (validTokens == null) {
+            throw new IllegalArgumentException(
+                    "the deployment has no token " + name + ", because it never had store " + name.store());
+        }
+        return validTokens;
+    }
+
+    /** Generates the tokens that {@code node} accepts, where they do not exist yet. */
+    void generateMissingTokens(NodeId node) {
+        for (TokenName name : TokenName.listAcceptedBy(node)) {
+            tokens.computeIfAbsent(name.toString(), _ -> new ArrayList<>(List.of(generateToken(name))));
+        }
+    }
+
+    static String generateToken(TokenName name) {
+        return name + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateBytes(TOKEN_SIZE_BYTES));
+    }
+
+    private static byte[] generateBytes(int sizeBytes) {
+        byte[] bytes = new byte[sizeBytes];
+        RANDOM.nextBytes(bytes);
+        return bytes;
+    }
+
+    public CertificateAuthority createIssuer() {
+        return new CertificateAuthority(authorities.get(issuerIndex));
+    }
+
+    /** Returns credentials with a new private key. Thread-safe while the collections do not change. */
+    NodeCredentials issueCredentials(NodePlacement node) {
+        CertificateSubject subject = new CertificateSubject(node.id(), generations.getOrDefault(node.id(), 0));
+        Map<NodeId, Integer> minGenerations = new HashMap<>(generations);
+        minGenerations.keySet().removeIf(peer -> !node.id().canCommunicateWith(peer));
+        return new NodeCredentials(
+                createIssuer().issueNodeKey(subject, node.advertisedHost()),
+                authorities.stream().map(CertifiedKey::certificate).toList(),
+                minGenerations,
+                TokenName.listAcceptedBy(node.id()).stream()
+                        .flatMap(name ->
+                                getValidTokens(name).stream().map(token -> TokenHash.ofToken(name.role(), token)))
+                        .toList(),
+                node.id().role() == NodeId.Role.STORE ? giftCardSecret : new byte[0]);
+    }
+
+    @Override
+    public String toString() {
+        return "Secrets[redacted]";
+    }
+}

@@ -1,0 +1,106 @@
+package com.valmere.escrow.admin.importing;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Limits;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Loyalty accounts with their opening points. Primitive columns hold 12 million of them in 550 MB. */
+final class AccountTable implements ImportTable {
+    private static final int NO_HOME_STORE = 0;
+
+    private record Account(
+            String account,
+            long points,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int homeStore) {}
+
+    private final LongArrayList keys = new LongArrayList();
+    private final LongArrayList points = new LongArrayList();
+    private final IntArrayList homeStores = new IntArrayList();
+    private final IntArrayList extraFieldsHashes = new IntArrayList();
+    private final IntArrayList lineNumbers = new IntArrayList();
+    private final Long2IntOpenHashMap rowIndexesByKey = new Long2IntOpenHashMap();
+
+    private final IntPredicate isKnownStore;
+
+    AccountTable(IntPredicate isKnownStore) {
+        this.isKnownStore = isKnownStore;
+        rowIndexesByKey.defaultReturnValue(-1);
+    }
+
+    /** The second header is that of {@code export accounts}. */
+    @Override
+    public List<List<String>> listHeaders() {
+        return List.of(List.of("account", "points", "home_store"), List.of("account", "is_parked", "balance"));
+    }
+
+    @Override
+    public void addRow(CsvRow row) {
+        String account = row.getIdentifier("account");
+        if (!Keys.isValidAccount(account)) {
+            throw row.createError("account", "must be 1 to " + Keys.MAX_ACCOUNT_LENGTH + " digits.");
+        }
+        long key = Keys.ofAccount(account);
+        boolean isExport = row.hasColumn("balance");
+        if (isExport && Boolean.parseBoolean(row.getText("is_parked"))) {
+            throw row.createError("is_parked", "marks points of an account that was never created. Remove the row.");
+        }
+        long rowPoints = row.getInteger(isExport ? "balance" : "points", 0, Limits.MAX_BALANCE);
+        int homeStore = isExport || row.getText("home_store").isEmpty() ? NO_HOME_STORE : readHomeStore(row);
+
+        int firstIndex = rowIndexesByKey.putIfAbsent(key, keys.size());
+        if (firstIndex >= 0) {
+            if (points.getLong(firstIndex) != rowPoints
+                    || homeStores.getInt(firstIndex) != homeStore
+                    || extraFieldsHashes.getInt(firstIndex) != row.hashExtraFields()) {
+                throw row.createConflictError("account", lineNumbers.getInt(firstIndex));
+            }
+            return;
+        }
+        keys.add(key);
+        points.add(rowPoints);
+        homeStores.add(homeStore);
+        extraFieldsHashes.add(row.hashExtraFields());
+        lineNumbers.add(row.getLineNumber());
+    }
+
+    @Override
+    public int getRowCount() {
+        return keys.size();
+    }
+
+    @Override
+    public List<Record> listFirstRows(int limit) {
+        return IntStream.range(0, keys.size())
+                .limit(limit)
+                .mapToObj(this::getRow)
+                .toList();
+    }
+
+    @Override
+    public Stream<Record> streamPartition(int partition, int partitionCount) {
+        return IntStream.range(0, keys.size())
+                .filter(rowIndex -> Keys.getShard(keys.getLong(rowIndex), partitionCount) == partition)
+                .mapToObj(this::getRow);
+    }
+
+    private Record getRow(int rowIndex) {
+        return new Account(
+                Keys.formatAccount(keys.getLong(rowIndex)), points.getLong(rowIndex), homeStores.getInt(rowIndex));
+    }
+
+    private int readHomeStore(CsvRow row) {
+        int homeStore = (int) row.getInteger("home_store", 1, Limits.MAX_STORE_COUNT);
+        if (!isKnownStore.test(homeStore)) {
+            throw row.createError(
+                    "home_store", "is not a store of this chain. Open it first, or leave the cell empty.");
+        }
+        return homeStore;
+    }
+}

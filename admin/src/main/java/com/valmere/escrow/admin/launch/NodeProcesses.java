@@ -1,0 +1,153 @@
+package com.valmere.escrow.admin.launch;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.LockFile;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.NodeStatus;
+import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.process.BackgroundProcesses;
+import com.valmere.escrow.admin.process.ProcessSpec;
+import com.valmere.escrow.admin.process.ProcessTable;
+import com.valmere.escrow.node.DataDirectories;
+import com.valmere.escrow.node.NodeMain;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * The background processes of those nodes of a deployment that run on this machine. Each logs to {@code logs/ID.log}.
+ * Safe to use from several threads and processes.
+ */
+public final class NodeProcesses {
+    private static final int PARALLEL_TASK_COUNT = 64;
+
+    /** The probe of a cut-off node waits for its timeout, and a storm cuts off a thousand nodes. */
+    private static final int PARALLEL_PROBE_COUNT = 256;
+
+    /** Hubs start first, so that stores connect at their first attempt, and the nodes of a group start together. */
+    private static final Comparator<NodePlacement> START_ORDER = Comparator.comparing(
+                    (NodePlacement node) -> node.id().role() == NodeId.Role.STORE)
+            .thenComparingInt(node -> node.id().group());
+
+    private final DeploymentDirectory directory;
+
+    public NodeProcesses(DeploymentDirectory directory) throws IOException {
+        DeploymentClient.requireDeployment(directory);
+        // A process is identified by the name of its configuration file, so each directory must have one name.
+        this.directory = new DeploymentDirectory(directory.root().toRealPath());
+    }
+
+    /** Creates the data directories of nodes that have never run. */
+    public void formatNodes(List<NodePlacement> nodes) {
+        ParallelTasks.runAll(nodes, PARALLEL_TASK_COUNT, node -> {
+            try {
+                DataDirectories.formatDirectory(directory.getConfigFile(node.id()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** Lets stopped nodes vote with data directories that were moved or restored. */
+    public void trustNodes(List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            DataDirectories.trustDirectory(directory.getConfigFile(node.id()));
+        }
+    }
+
+    /** Makes each of the stopped {@code nodes} the source of its group. */
+    public void promoteNodes(List<NodePlacement> nodes) throws IOException {
+        for (NodePlacement node : nodes) {
+            DataDirectories.promoteDirectory(directory.getConfigFile(node.id()));
+        }
+    }
+
+    /** Starts those of {@code nodes} that do not run, and returns once they serve HTTP, with or without a quorum. */
+    public void startNodes(List<NodePlacement> nodes) throws IOException {
+        List<ProcessSpec> specs = createSpecs(nodes.stream().sorted(START_ORDER).toList());
+        LockFile.ofNodes(directory.root()).runLocked(() -> BackgroundProcesses.startAll(specs));
+    }
+
+    public void stopNodes(List<NodePlacement> nodes) throws IOException {
+        LockFile.ofNodes(directory.root()).runLocked(() -> BackgroundProcesses.stopAll(createSpecs(nodes)));
+    }
+
+    public void killNodes(List<NodePlacement> nodes) {
+        BackgroundProcesses.killAll(createSpecs(nodes));
+    }
+
+    public void sendSignal(NodePlacement node, String signalName) throws IOException {
+        BackgroundProcesses.sendSignal(createSpec(node), signalName);
+    }
+
+    public List<NodePlacement> listRunningNodes(List<NodePlacement> nodes) {
+        ProcessTable table = ProcessTable.scanProcesses();
+        return nodes.stream().filter(node -> findPid(table, node) != null).toList();
+    }
+
+    /** Throws a {@link CommandException} that quotes the log of the first of {@code nodes} that does not run. */
+    public void requireRunning(List<NodePlacement> nodes) {
+        ProcessTable table = ProcessTable.scanProcesses();
+        for (NodePlacement node : nodes) {
+            if (findPid(table, node) == null) {
+                throw new CommandException(describeFailure(node, "has stopped"));
+            }
+        }
+    }
+
+    public String describeFailure(NodePlacement node, String problem) {
+        return BackgroundProcesses.describeFailure(createSpec(node), problem);
+    }
+
+    public List<NodeStatus> getStatuses(List<NodePlacement> nodes, DeploymentClient client) {
+        ProcessTable table = ProcessTable.scanProcesses();
+        return ParallelTasks.mapAll(
+                nodes,
+                PARALLEL_PROBE_COUNT,
+                node -> createStatus(node, findPid(table, node), client.probeStatus(node)));
+    }
+
+    private NodeStatus createStatus(NodePlacement node, @Nullable Long pid, Optional<JsonNode> response) {
+        NodeId id = node.id();
+        boolean isStore = id.role() == NodeId.Role.STORE;
+        JsonNode status = response.orElse(MissingNode.getInstance());
+        return new NodeStatus(
+                id.toString(),
+                isStore ? "store" : "hub",
+                isStore ? id.group() : null,
+                isStore ? null : id.replica(),
+                isStore ? null : id.group(),
+                node.getUrl(),
+                pid,
+                directory.getDataDirectory(node).toString(),
+                status.path("is_leader").asBoolean(false),
+                response.isPresent(),
+                status.path("mode").stringValue(null));
+    }
+
+    private @Nullable Long findPid(ProcessTable table, NodePlacement node) {
+        return table.findProcess(createSpec(node)).map(ProcessHandle::pid).orElse(null);
+    }
+
+    private List<ProcessSpec> createSpecs(List<NodePlacement> nodes) {
+        return nodes.stream().map(this::createSpec).toList();
+    }
+
+    private ProcessSpec createSpec(NodePlacement node) {
+        return new ProcessSpec(
+                node.id().toString(),
+                NodeMain.class,
+                directory.getConfigFile(node.id()),
+                () -> Installation.buildNodeCommand(directory, node.id()),
+                directory.root().resolve("logs", node.id() + ".log"),
+                List.of(node.peerListenAddress(), node.httpListenAddress()));
+    }
+}

@@ -1,0 +1,20 @@
+package com.valmere.escrow.admin.process;
+
+import com.valmere.escrow.transport.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * A background process of a deployment.
+ *
+ * @param command builds a java command that ends with {@code mainClass} and the absolute {@code configFile}
+ * @param listenAddresses the process has started once the last of them accepts connections
+ */
+public record ProcessSpec(
+        String name,
+        Class<?> mainClass,
+        Path configFile,
+        Supplier<List<String>> command,
+        Path logFile,
+        List<Address> listenAddresses) {}

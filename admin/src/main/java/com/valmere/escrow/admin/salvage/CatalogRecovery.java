@@ -1,0 +1,72 @@
+package com.valmere.escrow.admin.salvage;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.protocol.Skus;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Gives restored hubs the items that were created after their backup. History names an item by its index in its shard,
+ * so with any other order, sales would be booked on the wrong items.
+ */
+public final class CatalogRecovery {
+    private final DeploymentClient client;
+    private final HubClient hubs;
+
+    public CatalogRecovery(DeploymentClient client) {
+        this.client = client;
+        this.hubs = client.createHubClient();
+    }
+
+    /** Creates, without stock, the items that {@code stores} know and the hubs do not, and returns their skus. */
+    public List<String> createMissingItems(Collection<Integer> stores) {
+        int shardCount =
+                hubs.api().getJson("/v1/status").required("shard_count").asInt();
+        List<String> hubSkus = hubs.streamList("/v1/items", "items", QueryParameters.MAX_LIMIT)
+                .map(item -> item.required("sku").asString())
+                .toList();
+        List<List<String>> missingByShard = IntStream.rangeClosed(1, shardCount)
+                .mapToObj(shard -> findMissingSkus(
+                        stores,
+                        shard,
+                        hubSkus.stream()
+                                .filter(sku -> Skus.getShard(sku, shardCount) == shard)
+                                .toList()))
+                .toList();
+        ParallelTasks.runAll(
+                missingByShard, shardCount, skus -> skus.forEach(sku -> hubs.putItem(sku, Map.of("name", ""))));
+        return missingByShard.stream().flatMap(List::stream).toList();
+    }
+
+    private List<String> findMissingSkus(Collection<Integer> stores, int shard, List<String> hubSkus) {
+        String path = "/v1/catalog?shard=" + shard + "&after=" + hubSkus.size();
+        List<JsonNode> tails = ParallelTasks.mapAll(
+                stores,
+                DeploymentAccess.PARALLEL_STORE_COUNT,
+                store -> client.createStoreClient(store).getJson(path));
+        List<String> skus = new ArrayList<>(hubSkus);
+        for (JsonNode tail : tails) {
+            tail.required("skus")
+                    .valueStream()
+                    .skip(skus.size() - hubSkus.size())
+                    .forEach(sku -> skus.add(sku.asString()));
+        }
+        for (JsonNode tail : tails) {
+            if (skus.subList(0, tail.required("item_count").asInt()).hashCode()
+                    != tail.required("checksum").asInt()) {
+                throw new CommandException(
+                        "the items of shard " + shard + " are in another order at the hubs than at a store,"
+                                + " because an item was created after the restore. Restore the hubs again, and run this command before creating any item.");
+            }
+        }
+        return skus.subList(hubSkus.size(), skus.size());
+    }
+}

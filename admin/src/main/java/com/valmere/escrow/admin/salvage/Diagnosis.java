@@ -1,0 +1,157 @@
+package com.valmere.escrow.admin.salvage;
+
+import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
+import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.SalvageEndpoints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * How one store's logs differ from what the hubs have of it.
+ *
+ * @param findings each continues a sentence that starts with the store; empty if the store needs no salvage
+ * @param omissions in the same form, the data that a salvage of the running nodes does not read, with the remedy
+ */
+public record Diagnosis(int store, boolean hasQuorum, List<String> findings, List<String> omissions) {
+
+    /** The store is read between two reads of the hubs, so a difference in either direction is no race with its sales. */
+    static Diagnosis diagnoseStore(SalvageClient client, int store) {
+        Map<NodeId, SalvageEndpoints.NodeLogs> logsByNode = client.probeNodes(store);
+        if (logsByNode.isEmpty()) {
+            return new Diagnosis(
+                    store,
+                    false,
+                    List.of(),
+                    List.of("has no node that answers; start its nodes, or leave it out with --stores"));
+        }
+        List<String> omissions = new ArrayList<>();
+        logsByNode.forEach((node, logs) -> {
+            if (logs.hasDamagedLog()) {
+                omissions.add("has a damaged log at " + node
+                        + "; give a copy of that node's data directory to --from, and then delete its "
+                        + RaftLog.QUARANTINE_DIRECTORY + "/");
+            }
+        });
+        SalvageStatus earlier = client.findStatus(store).orElse(null);
+        if (earlier == null) {
+            return new Diagnosis(
+                    store, true, List.of("is unknown to the hubs, whose backup precedes its opening"), omissions);
+        }
+        List<String> findings = new ArrayList<>();
+        if (haveDifferentBranches(client.probeHubStatuses(store))) {
+            findings.add("has different branches in the hubs' archives");
+            omissions.add("has an archived branch that hub 1 lacks; see Limits in docs/recovery.md");
+        }
+        logsByNode.forEach((node, logs) -> logs.preservedLogs()
+                .forEach(name -> findings.add("has forked, and " + node + " preserves the other branch as " + name)));
+        LogSummary summary = client.probeSummary(logsByNode.keySet(), earlier).orElse(null);
+        if (summary == null) {
+            findings.add("has no quorum, so " + logsByNode.keySet() + " may hold operations that no hub has");
+            return new Diagnosis(store, false, findings, omissions);
+        }
+        describeLog(earlier, summary, client.getStatus(store)).ifPresent(findings::add);
+        return new Diagnosis(store, true, findings, omissions);
+    }
+
+    public boolean needsSalvage() {
+        return !findings.isEmpty();
+    }
+
+    public Stream<String> describeFindings() {
+        return findings.stream().map(finding -> "store " + store + " " + finding);
+    }
+
+    public Stream<String> describeOmissions() {
+        return omissions.stream().map(omission -> "store " + store + " " + omission);
+    }
+
+    /** Returns whether the store will upload the rest of its log by itself, so that its operations keep their positions. */
+    static boolean canUpload(SalvageStatus hubs, LogSummary log) {
+        return !isBehind(hubs, log) && hubs.archivedPosition() >= log.minArchivedPosition();
+    }
+
+    /** Compares only the ends and the sizes of the histories. A hub that lags is no finding. */
+    private static boolean haveDifferentBranches(List<SalvageStatus> hubs) {
+        return hubs.stream()
+                .anyMatch(hub -> hubs.stream()
+                        .anyMatch(other -> lacksLastOperation(hub, other) || hasOtherOperationCount(hub, other)));
+    }
+
+    /** A hub that has fetched the rest of another branch from its peer ends with the same operation as that peer. */
+    private static boolean hasOtherOperationCount(SalvageStatus hub, SalvageStatus other) {
+        return hub.lastOperationPosition() == other.lastOperationPosition()
+                && hub.prunedPosition() == other.prunedPosition()
+                && hub.operationCount() != other.operationCount();
+    }
+
+    /** A {@code hub} without a last operation may have pruned it. */
+    private static boolean lacksLastOperation(SalvageStatus hub, SalvageStatus other) {
+        return hub.lastOperationPosition() > 0
+                && hub.lastOperationPosition() <= other.lastOperationPosition()
+                && other.lastOperationPosition() <= hub.archivedPosition()
+                && hub.lastOperationTimeMs() != other.lastOperationTimeMs();
+    }
+
+    private static Optional<String> describeLog(SalvageStatus earlier, LogSummary log, SalvageStatus later) {
+        if (anyShard(
+                earlier,
+                log,
+                (shard, session) -> Generations.isFencedEpoch(shard.epoch()) && shard.epoch() > session.epoch())) {
+            return Optional.of("is fenced, by an interrupted salvage or by a rebuild without these nodes");
+        }
+        if (isBehind(earlier, log)
+                || log.isSuperseded()
+                || anyShard(
+                        earlier,
+                        log,
+                        (shard, session) -> shard.epoch() > session.epoch()
+                                || (shard.appliedDirective() > session.appliedDirective()
+                                        && shard.cursor() >= log.startPosition()))) {
+            return Optional.of("runs from an old copy of its disks");
+        }
+        if (anyShard(
+                later,
+                log,
+                (shard, session) -> shard.lastDirective() < session.appliedDirective()
+                        || shard.epoch() < session.appliedDirectiveEpoch()
+                        || shard.cursor() < log.startPosition())) {
+            return Optional.of("is ahead of the hubs, which were restored from a backup");
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether the hubs have an event that the log lacks. */
+    private static boolean isBehind(SalvageStatus hubs, LogSummary log) {
+        return log.isDiverged()
+                || hubs.archivedPosition() > log.position()
+                || log.findStamp(hubs.lastOperationPosition())
+                        .filter(stamp -> stamp.recordedAtMs() != hubs.lastOperationTimeMs())
+                        .isPresent()
+                || hubs.sessions().stream()
+                        .anyMatch(shard -> shard.cursor() > log.position() || hasOtherEvent(shard, log));
+    }
+
+    private static boolean hasOtherEvent(SalvageStatus.ShardSession shard, LogSummary log) {
+        return shard.cursorFingerprint() != 0
+                && log.findStamp(shard.cursor())
+                        .filter(stamp -> stamp.fingerprint() != shard.cursorFingerprint())
+                        .isPresent();
+    }
+
+    private static boolean anyShard(
+            SalvageStatus hubs,
+            LogSummary log,
+            BiPredicate<SalvageStatus.ShardSession, LogSummary.SessionSummary> condition) {
+        return IntStream.range(0, hubs.sessions().size())
+                .anyMatch(index -> condition.test(
+                        hubs.sessions().get(index), log.sessions().get(index)));
+    }
+}

@@ -1,0 +1,251 @@
+package com.valmere.escrow.admin.salvage;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
+import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
+import com.valmere.escrow.hub.archive.rebuild.SalvagedPage;
+import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.SalvageEndpoints;
+import com.valmere.escrow.store.salvage.SurvivingLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Brings every operation on a store's surviving logs into the history and the ledger, once, and starts the store's next
+ * generation. It persists no state, so it can be interrupted and repeated at any point. No sale can be lost: a store takes a
+ * seed, and a node deletes a preserved log, only if that seed names the log as salvaged.
+ */
+public final class Salvage {
+    /** Reads the first page of one log after a position. */
+    private interface PageReader {
+        SurvivingLog.Page readPage(long afterPosition, SalvageStatus status) throws IOException;
+    }
+
+    private record SalvagedStore(int store, List<String> logIds) {}
+
+    private static final String CURRENT_LOG_NAME = "its log";
+    private static final String MERGE_QUERY = "?resync=merge";
+
+    private final NodeAccess access;
+    private final SalvageClient client;
+    private final Consumer<String> progressListener;
+    private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
+
+    /** @param timeout how long one store may take for one step */
+    public Salvage(NodeAccess access, Duration timeout, Consumer<String> progressListener) {
+        this.access = access;
+        this.client = new SalvageClient(access, timeout);
+        this.progressListener = progressListener;
+    }
+
+    /** Changes nothing. */
+    public List<Diagnosis> diagnoseStores(Collection<Integer> stores) {
+        return access.mapAll(stores, store -> Diagnosis.diagnoseStore(client, store));
+    }
+
+    /**
+     * Salvages running stores from their nodes and from their {@code stoppedLogs}, and restarts them with new slices.
+     * Each step ends for all stores before the next begins, because one's credits may cover another's debits.
+     */
+    public void restartStores(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
+        if (stores.isEmpty()) {
+            return;
+        }
+        progressListener.accept("Waiting for the stores' history. The tills still sell.");
+        runAll(stores, this::requireOpen);
+        requireLinks(stores);
+        runAll(stores, this::waitUntilUploaded);
+        progressListener.accept("Pausing the tills.");
+        runAll(stores, this::fenceStore);
+        runAll(stores, store -> {
+            waitForStore(store, "stop recording", this::fenceStore);
+            waitUntilUploaded(store);
+        });
+        progressListener.accept("Merging the logs into the history and the ledger.");
+        List<SalvagedStore> salvaged =
+                access.mapAll(stores, store -> new SalvagedStore(store, salvageRunningStore(store, stoppedLogs)));
+        progressListener.accept("Restarting the stores with new slices.");
+        access.mapAll(
+                salvaged,
+                result -> client.rebuildStore(
+                        result.store(), "?resync=restart&salvaged_logs=" + String.join(",", result.logIds())));
+        runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
+    }
+
+    /**
+     * Salvages stores that do not run from their {@code stoppedLogs}, and ends their histories. New nodes can then start,
+     * unless the store is retired.
+     */
+    public List<RebuiltStore> rebuildStores(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
+        runAll(stores, store -> {
+            if (client.findStatus(store).isEmpty()) {
+                client.openStore(store);
+            }
+            salvageLogs(store, listStoppedLogs(store, stoppedLogs));
+        });
+        return access.mapAll(stores, store -> client.rebuildStore(store, ""));
+    }
+
+    /** Throws {@link CommandException} if a stopped, preserved or diverged log had operations that pruned history may or may not have held. */
+    public void requireVerifiedLogs() {
+        if (!unverifiedLogs.isEmpty()) {
+            throw new CommandException(
+                    "the history is pruned past operations of " + String.join(", ", unverifiedLogs)
+                            + ", so they were left out, although the hubs may never have had them. Preserved logs are kept. All other operations are merged.");
+        }
+    }
+
+    /** Also opens the store at restored shards that lack it. */
+    private void requireOpen(int store) {
+        SalvageStatus status = client.findStatus(store).orElse(null);
+        if (status == null) {
+            client.openStore(store);
+        } else if (status.sessions().stream().anyMatch(SalvageStatus.ShardSession::isRetiring)) {
+            throw new CommandException(
+                    "store " + store
+                            + " is closing, so it cannot restart. Stop its nodes, and give their data directories to 'escrow store retire --lost --from'.");
+        }
+    }
+
+    /** A fence would take the slices of a cut-off store, which goes on selling them. */
+    private void requireLinks(Collection<Integer> stores) {
+        Set<Integer> unlinkedStores = new TreeSet<>(stores);
+        boolean areLinked = client.waitUntil(() -> {
+            unlinkedStores.removeAll(client.listLinkedStores());
+            unlinkedStores.removeIf(store -> isSealed(client.getSummary(store, client.getStatus(store))));
+            return unlinkedStores.isEmpty();
+        });
+        if (!areLinked) {
+            throw describeTimeout(unlinkedStores.iterator().next(), "reach a hub");
+        }
+    }
+
+    /** Returns whether the store had already stopped recording. */
+    private boolean fenceStore(int store) {
+        LogSummary summary = client.getSummary(store, client.getStatus(store));
+        client.fenceStore(store, summary.position());
+        return isSealed(summary);
+    }
+
+    private static boolean isSealed(LogSummary summary) {
+        return summary.isSealed() || !summary.hasConnected();
+    }
+
+    private void waitUntilUploaded(int store) {
+        long position = client.getSummary(store, client.getStatus(store)).position();
+        waitForStore(store, "upload its history through position " + position, _ -> {
+            SalvageStatus status = client.getStatus(store);
+            return status.archivedPosition() >= position
+                    || !Diagnosis.canUpload(status, client.getSummary(store, status));
+        });
+    }
+
+    private List<String> salvageRunningStore(int store, List<StoppedLog> stoppedLogs) {
+        Map<String, PageReader> readerByName = new LinkedHashMap<>();
+        readerByName.put(
+                CURRENT_LOG_NAME,
+                (after, status) -> client.readPage(
+                        SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG, after, status));
+        client.probeNodes(store)
+                .forEach((node, logs) -> logs.preservedLogs()
+                        .forEach(name -> readerByName.put(
+                                "the log " + name + " of " + node,
+                                (after, status) -> client.readPage(List.of(node), name, after, status))));
+        readerByName.putAll(listStoppedLogs(store, stoppedLogs));
+        return salvageLogs(store, readerByName);
+    }
+
+    private static Map<String, PageReader> listStoppedLogs(int store, List<StoppedLog> stoppedLogs) {
+        Map<String, PageReader> readerByName = new LinkedHashMap<>();
+        stoppedLogs.stream()
+                .filter(stopped -> stopped.log().getStore() == store)
+                .forEach(stopped -> readerByName.put(
+                        stopped.name(), (after, status) -> stopped.log().readPage(after, status.stampPositions())));
+        return readerByName;
+    }
+
+    /** Returns the ids of the logs. The first merge ends the history, and the second adds the salvaged operations. */
+    private List<String> salvageLogs(int store, Map<String, PageReader> readerByName) {
+        client.rebuildStore(store, MERGE_QUERY);
+        SalvageStatus status = client.getStatus(store);
+        List<String> logIds = new ArrayList<>();
+        readerByName.forEach((name, reader) -> {
+            try {
+                salvageLog(store, name, reader, status).ifPresent(logIds::add);
+            } catch (IOException e) {
+                throw new CommandException("cannot read " + name + ": " + e.getMessage(), e);
+            }
+        });
+        client.rebuildStore(store, MERGE_QUERY);
+        return logIds;
+    }
+
+    /** Returns the id of the log, unless it must be kept. */
+    private Optional<String> salvageLog(int store, String name, PageReader reader, SalvageStatus status)
+            throws IOException {
+        SalvagedPage total = SalvagedPage.NONE;
+        SurvivingLog.Page page = reader.readPage(0, status);
+        while (page.page() != null) {
+            total = total.addPage(client.salvagePage(store, page.page()));
+            page = reader.readPage(total.completeThrough(), status);
+        }
+        reportCount(store, total.salvagedCount(), "operations salvaged from " + name);
+        reportCount(
+                store,
+                total.reusedIdentityCount(),
+                "of them under an identity that a till also used for another request");
+        reportCount(
+                store,
+                total.prunedIdentities().size(),
+                "operations of " + name + " left out, because the history is pruned past them");
+        // An intact store's log regularly overlaps pruned history, because both are retained for seven days.
+        boolean isCurrent = name.equals(CURRENT_LOG_NAME);
+        if (total.prunedIdentities().isEmpty()
+                || (isCurrent && !client.getSummary(store, status).isDiverged())) {
+            return Optional.of(page.logId());
+        }
+        total.prunedIdentities()
+                .forEach(identity -> progressListener.accept("Store " + store + ": left out till " + identity.till()
+                        + ", sequence " + identity.sequence() + "."));
+        unverifiedLogs.add(isCurrent ? "the log of store " + store : name);
+        // The store restarts only if its log is named.
+        return isCurrent ? Optional.of(page.logId()) : Optional.empty();
+    }
+
+    private void reportCount(int store, long count, String subject) {
+        if (count > 0) {
+            progressListener.accept("Store " + store + ": " + count + " " + subject + ".");
+        }
+    }
+
+    private void waitForStore(int store, String action, IntPredicate condition) {
+        if (!client.waitUntil(() -> condition.test(store))) {
+            throw describeTimeout(store, action);
+        }
+    }
+
+    private CommandException describeTimeout(int store, String action) {
+        return new CommandException("store " + store + " did not " + action + " within "
+                + client.timeout().toSeconds()
+                + " s. It keeps its log. Repair its link and repeat the command, or leave it out with --stores.");
+    }
+
+    private void runAll(Collection<Integer> stores, IntConsumer task) {
+        access.mapAll(stores, store -> {
+            task.accept(store);
+            return store;
+        });
+    }
+}

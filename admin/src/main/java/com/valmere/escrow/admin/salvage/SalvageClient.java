@@ -1,0 +1,216 @@
+package com.valmere.escrow.admin.salvage;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
+import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
+import com.valmere.escrow.hub.archive.rebuild.SalvagedPage;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.SalvageEndpoints;
+import com.valmere.escrow.store.salvage.SurvivingLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The HTTP calls of a salvage. Each is repeated at node after node until {@code timeout}, and a refusal throws a {@link
+ * CommandException}.
+ */
+record SalvageClient(NodeAccess access, Duration timeout) {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    /** A store reports twice a second. */
+    private static final long MAX_LINK_SILENCE_MS = 3_000;
+
+    /** Returns nothing if the ledger has no such store. */
+    Optional<SalvageStatus> findStatus(int store) {
+        NodeAccess.Response response = sendUntilAnswered(listHubNodes(), "GET", getStorePath(store, "/salvage"), null);
+        return response.body().path("code").asString("").equals("unknown_store")
+                ? Optional.empty()
+                : Optional.of(parseBody(response, SalvageStatus.class));
+    }
+
+    SalvageStatus getStatus(int store) {
+        return findStatus(store).orElseThrow(() -> new CommandException("the ledger has no store " + store + "."));
+    }
+
+    /** Returns the status by each hub's own archive, without the hubs that do not answer one request. */
+    List<SalvageStatus> probeHubStatuses(int store) {
+        return access
+                .mapAll(
+                        NodeId.ofHub(1, Keys.getHomeShard(store, access.getShardCount()))
+                                .getGroupMembers(),
+                        node -> probeNode(node, getStorePath(store, "/salvage"), SalvageStatus.class))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Returns the stores from which a shard has just heard. */
+    Set<Integer> listLinkedStores() {
+        return callHubs("GET", "/v1/links", null, JsonNode.class)
+                .required("links")
+                .valueStream()
+                .filter(link -> link.hasNonNull("gateway_hub")
+                        && link.required("silence_ms").asLong() <= MAX_LINK_SILENCE_MS)
+                .map(link -> link.required("store").asInt())
+                .collect(Collectors.toSet());
+    }
+
+    void openStore(int store) {
+        callHubs("PUT", getStorePath(store, ""), null, JsonNode.class);
+    }
+
+    void fenceStore(int store, long position) {
+        callHubs("POST", getStorePath(store, "/fence?position=" + position), null, JsonNode.class);
+    }
+
+    /** {@code query} is empty, or starts with a question mark. */
+    RebuiltStore rebuildStore(int store, String query) {
+        return callHubs("POST", getStorePath(store, "/rebuild" + query), null, RebuiltStore.class);
+    }
+
+    SalvagedPage salvagePage(int store, String page) {
+        return callHubs("POST", getStorePath(store, "/salvage"), Map.of("page", page), SalvagedPage.class);
+    }
+
+    /** Returns what each node of {@code store} holds, without the nodes that do not answer one request. */
+    Map<NodeId, SalvageEndpoints.NodeLogs> probeNodes(int store) {
+        Map<NodeId, SalvageEndpoints.NodeLogs> logsByNode = new LinkedHashMap<>();
+        access.mapAll(
+                        listStoreNodes(store),
+                        node -> probeNode(node, "/v1/logs", SalvageEndpoints.NodeLogs.class)
+                                .map(logs -> Map.entry(node, logs)))
+                .forEach(answer -> answer.ifPresent(entry -> logsByNode.put(entry.getKey(), entry.getValue())));
+        return logsByNode;
+    }
+
+    /** Returns nothing if none of {@code nodes} has a quorum, even after the time for an election. */
+    Optional<LogSummary> probeSummary(Collection<NodeId> nodes, SalvageStatus status) {
+        List<LogSummary> summaries = new ArrayList<>();
+        new SalvageClient(access, ELECTION_TIMEOUT)
+                .waitUntil(() -> nodes.stream()
+                        .flatMap(node -> probeNode(node, getSummaryPath(status), LogSummary.class).stream())
+                        .anyMatch(summaries::add));
+        return summaries.stream().findFirst();
+    }
+
+    LogSummary getSummary(int store, SalvageStatus status) {
+        return parseBody(
+                sendUntilAnswered(listStoreNodes(store), "GET", getSummaryPath(status), null), LogSummary.class);
+    }
+
+    boolean isConnected(int store) {
+        JsonNode status =
+                parseBody(sendUntilAnswered(listStoreNodes(store), "GET", "/v1/status", null), JsonNode.class);
+        return status.required("mode").asString().equals(Mode.CONNECTED.getApiName());
+    }
+
+    SurvivingLog.Page readPage(List<NodeId> nodes, String logName, long afterPosition, SalvageStatus status) {
+        String target = "/v1/logs/" + logName + "?after=" + afterPosition + "&" + formatStampPositions(status);
+        return parseBody(sendUntilAnswered(nodes, "GET", target, null), SurvivingLog.Page.class);
+    }
+
+    /** Returns whether {@code condition} became true before the timeout. */
+    boolean waitUntil(BooleanSupplier condition) {
+        long deadlineMs = access.getMonotonicTimeMs() + timeout.toMillis();
+        while (!condition.getAsBoolean()) {
+            if (access.getMonotonicTimeMs() > deadlineMs) {
+                return false;
+            }
+            access.sleep(RETRY_INTERVAL);
+        }
+        return true;
+    }
+
+    static List<NodeId> listStoreNodes(int store) {
+        return NodeId.ofStore(store, 1).getGroupMembers();
+    }
+
+    private List<NodeId> listHubNodes() {
+        return IntStream.rangeClosed(1, access.getShardCount())
+                .boxed()
+                .flatMap(shard -> NodeId.ofHub(1, shard).getGroupMembers().stream())
+                .toList();
+    }
+
+    private <T> T callHubs(String method, String target, @Nullable Object body, Class<T> type) {
+        return parseBody(sendUntilAnswered(listHubNodes(), method, target, body), type);
+    }
+
+    private <T> Optional<T> probeNode(NodeId node, String target, Class<T> type) {
+        return Optional.of(sendOnce(node, "GET", target, null, PROBE_TIMEOUT))
+                .filter(response -> response.status() == 200)
+                .map(response -> parseBody(response, type));
+    }
+
+    /** A 409 is repeated too: it means that a session has not expired yet, or has changed during the step. */
+    private NodeAccess.Response sendUntilAnswered(
+            List<NodeId> nodes, String method, String target, @Nullable Object body) {
+        List<NodeId> rotation = new ArrayList<>(nodes);
+        NodeAccess.Response[] response = new NodeAccess.Response[1];
+        boolean isAnswered = waitUntil(() -> {
+            response[0] = sendOnce(rotation.getFirst(), method, target, body, REQUEST_TIMEOUT);
+            Collections.rotate(rotation, -1);
+            return !HttpResponse.isRetryable(response[0].status()) && response[0].status() != 409;
+        });
+        if (!isAnswered) {
+            throw new CommandException(method + " " + target + " did not succeed within " + timeout.toSeconds() + " s: "
+                    + describeProblem(response[0]) + " Start the stopped nodes, and repeat the command.");
+        }
+        return response[0];
+    }
+
+    private NodeAccess.Response sendOnce(
+            NodeId node, String method, String target, @Nullable Object body, Duration requestTimeout) {
+        try {
+            return access.sendRequest(node, method, target, body, requestTimeout);
+        } catch (IOException e) {
+            return new NodeAccess.Response(
+                    503, Json.MAPPER.valueToTree(Map.of("detail", node + " does not answer: " + e)));
+        }
+    }
+
+    private static <T> T parseBody(NodeAccess.Response response, Class<T> type) {
+        if (response.status() / 100 != 2) {
+            throw new CommandException(describeProblem(response));
+        }
+        return Json.MAPPER.treeToValue(response.body(), type);
+    }
+
+    private static String describeProblem(NodeAccess.Response response) {
+        return response.body().path("detail").asString("") + " (status " + response.status() + ").";
+    }
+
+    private static String getStorePath(int store, String suffix) {
+        return "/v1/stores/" + store + suffix;
+    }
+
+    private static String getSummaryPath(SalvageStatus status) {
+        return "/v1/log-summary?" + formatStampPositions(status);
+    }
+
+    private static String formatStampPositions(SalvageStatus status) {
+        return "stamp_positions="
+                + status.stampPositions().stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+}

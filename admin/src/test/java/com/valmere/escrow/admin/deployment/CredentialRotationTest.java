@@ -1,0 +1,142 @@
+package com.valmere.escrow.admin.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.admin.deployment.CredentialRotation.AuthorityStep;
+import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertifiedKey;
+import com.valmere.escrow.transport.security.NodeCredentials;
+import com.valmere.escrow.transport.security.TokenRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialRotationTest {
+    private static final NodeId HUB = NodeId.ofHub(3, 2);
+    private static final NodeId STORE = NodeId.ofStore(1, 1);
+    private static final NodeId SIBLING = NodeId.ofStore(1, 2);
+    private static final NodeId OTHER_STORE = NodeId.ofStore(2, 1);
+    private static final TokenName TILL = TokenName.ofTill(1);
+
+    private DeploymentDirectory directory;
+    private CredentialRotation rotation;
+
+    @BeforeEach
+    void createDirectory(@TempDir Path root) throws IOException {
+        directory = new DeploymentDirectory(root);
+        directory.create(DeploymentDirectoryTest.createDeployment());
+        rotation = new CredentialRotation(directory);
+    }
+
+    @Test
+    void acceptsBothTokensUntilTheOldOneIsRetired() throws Exception {
+        String oldToken = readToken(TILL);
+
+        assertThat(rotation.rotateToken(TILL)).map(NodePlacement::id).isEqualTo(STORE.getGroupMembers());
+        assertThat(readToken(TILL)).isNotEqualTo(oldToken);
+        assertThat(loadNode(STORE).findTokenRole(oldToken)).isEqualTo(TokenRole.TILL);
+
+        rotation.retireTokens(TILL);
+        assertThat(loadNode(STORE).findTokenRole(oldToken)).isNull();
+        assertThat(loadNode(STORE).findTokenRole(readToken(TILL))).isEqualTo(TokenRole.TILL);
+    }
+
+    @Test
+    void givesOneGiftCardSecretToEveryStoreAndNoHubThroughEveryRotation() throws Exception {
+        byte[] secret = readGiftCardSecret(OTHER_STORE);
+
+        for (AuthorityStep step : AuthorityStep.values()) {
+            rotation.rotateAuthority(step);
+        }
+        rotation.rotateToken(TILL);
+
+        assertThat(readGiftCardSecret(STORE)).isEqualTo(secret).isNotEqualTo(new byte[secret.length]);
+        assertThat(readGiftCardSecret(HUB)).isEmpty();
+    }
+
+    @Test
+    void acceptsATokenOnlyWhereItBelongs() throws Exception {
+        assertThat(loadNode(OTHER_STORE).findTokenRole(readToken(TILL))).isNull();
+        assertThat(loadNode(HUB).findTokenRole(readToken(TILL))).isNull();
+        assertThat(loadNode(STORE).findTokenRole(readToken(TokenName.ADMIN))).isNull();
+    }
+
+    @Test
+    void keepsNodesThatAreOneAuthorityStepApartConnected() throws Exception {
+        X509Certificate firstCertificate = readCertificate(STORE);
+        for (AuthorityStep step : AuthorityStep.values()) {
+            Authenticator laggingStore = loadNode(STORE);
+            X509Certificate laggingCertificate = readCertificate(STORE);
+
+            rotation.rotateAuthority(step);
+            rotation.rotateAuthority(step);
+
+            assertThat(loadNode(HUB).identifyPeer(laggingCertificate)).isEqualTo(STORE);
+            assertThat(laggingStore.identifyPeer(readCertificate(HUB))).isEqualTo(HUB);
+        }
+
+        assertThatThrownBy(() -> loadNode(HUB).identifyPeer(firstCertificate))
+                .hasMessageContaining("retired authority");
+    }
+
+    @Test
+    void rejectsASkippedAuthorityStep() throws IOException {
+        assertThatThrownBy(() -> rotation.rotateAuthority(AuthorityStep.ISSUE)).hasMessageContaining("'trust' first");
+        rotation.rotateAuthority(AuthorityStep.TRUST);
+        assertThatThrownBy(() -> rotation.rotateAuthority(AuthorityStep.RETIRE)).hasMessageContaining("'issue' first");
+    }
+
+    @Test
+    void revokesEveryCertificateAndTokenThatAStoreEverHad() throws Exception {
+        X509Certificate stolenCertificate = readCertificate(STORE);
+        String stolenToken = readToken(TILL);
+        rotation.renewCertificates();
+
+        assertThat(rotation.revokeStore(1)).map(NodePlacement::id).doesNotContain(OTHER_STORE);
+
+        assertThatThrownBy(() -> loadNode(HUB).identifyPeer(stolenCertificate)).hasMessageContaining("revoked");
+        assertThat(loadNode(STORE).findTokenRole(stolenToken)).isNull();
+        assertThat(loadNode(HUB).identifyPeer(readCertificate(STORE))).isEqualTo(STORE);
+        assertThat(loadNode(HUB).identifyPeer(readCertificate(OTHER_STORE))).isEqualTo(OTHER_STORE);
+    }
+
+    @Test
+    void revokesOneNodeAndLeavesItsSiblingsValid() throws Exception {
+        X509Certificate stolenCertificate = readCertificate(STORE);
+        X509Certificate siblingCertificate = readCertificate(SIBLING);
+
+        rotation.revokeNode(STORE);
+
+        assertThatThrownBy(() -> loadNode(SIBLING).identifyPeer(stolenCertificate))
+                .hasMessageContaining("revoked");
+        assertThat(loadNode(HUB).identifyPeer(siblingCertificate)).isEqualTo(SIBLING);
+    }
+
+    private String readToken(TokenName name) throws IOException {
+        return directory.readSecrets().getToken(name);
+    }
+
+    private NodeCredentials readCredentials(NodeId node) throws IOException {
+        return ConfigFiles.readJson(directory.getCredentialsFile(node), NodeCredentials.class);
+    }
+
+    private Authenticator loadNode(NodeId node) throws IOException, GeneralSecurityException {
+        return new Authenticator(node, readCredentials(node));
+    }
+
+    private X509Certificate readCertificate(NodeId node) throws IOException, GeneralSecurityException {
+        return CertifiedKey.parseCertificate(readCredentials(node).key().certificate());
+    }
+
+    private byte[] readGiftCardSecret(NodeId node) throws IOException {
+        return ConfigFiles.readJson(directory.getCredentialsFile(node), NodeCredentials.class)
+                .giftCardSecret();
+    }
+}

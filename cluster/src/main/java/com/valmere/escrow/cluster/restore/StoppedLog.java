@@ -1,6 +1,0 @@
-package com.valmere.escrow.cluster.restore;
-
-import com.valmere.escrow.store.salvage.SurvivingLog;
-
-/** The log of a data directory that no node runs from. {@code name} is for the operator. */
-public record StoppedLog(String name, SurvivingLog log) {}

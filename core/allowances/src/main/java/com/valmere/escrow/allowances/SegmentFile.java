@@ -1,0 +1,109 @@
+package com.valmere.escrow.allowances;
+
+import com.valmere.escrow.runtime.DiskFile;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A file of pages that form complete segments, and perhaps one unfinished segment at its end. Not thread-safe. */
+final class SegmentFile {
+    private final String name;
+    private final DiskFile file;
+    private final List<Segment> segments = new ArrayList<>();
+    private final LongArrayList pendingLastKeys = new LongArrayList();
+    private final LongArrayList pendingOffsets = new LongArrayList();
+    private long pendingFromIndex;
+    private Cursor cursor;
+    private long sizeBytes;
+
+    /** {@code ledgerIndex} is what the earlier files reach. */
+    SegmentFile(String name, DiskFile file, long ledgerIndex) {
+        this.name = name;
+        this.file = file;
+        this.cursor = Cursor.ofIndex(ledgerIndex);
+    }
+
+    String getName() {
+        return name;
+    }
+
+    DiskFile getFile() {
+        return file;
+    }
+
+    List<Segment> getSegments() {
+        return segments;
+    }
+
+    Cursor getCursor() {
+        return cursor;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Indexes the longest prefix of the file that is intact and continues the cursor, and cuts off the rest. */
+    void load() throws IOException {
+        ByteBuffer header = ByteBuffer.allocate(Page.HEADER_SIZE_BYTES);
+        long fileSizeBytes = file.getSize();
+        while (sizeBytes < fileSizeBytes) {
+            Page page;
+            try {
+                file.read(sizeBytes, header.clear());
+                int bodySizeBytes = Math.clamp(header.getInt(0), 0, Page.MAX_BODY_SIZE_BYTES);
+                page = Segment.readPage(file, sizeBytes, Page.HEADER_SIZE_BYTES + bodySizeBytes);
+            } catch (IOException tornOrCorrupt) {
+                break;
+            }
+            if (!cursor.isContinuedBy(page)) {
+                break;
+            }
+            indexPage(page);
+        }
+        if (sizeBytes < fileSizeBytes) {
+            file.truncate(sizeBytes);
+        }
+    }
+
+    /** Writes {@code page}, which must continue the cursor, without a sync. */
+    void append(Page page) throws IOException {
+        file.write(sizeBytes, page.getFrame().asReadOnlyByteBuffer());
+        indexPage(page);
+    }
+
+    void discardUnfinishedSegment() throws IOException {
+        sizeBytes = pendingOffsets.getLong(0);
+        file.truncate(sizeBytes);
+        cursor = Cursor.ofIndex(cursor.ledgerIndex());
+        clearPendingPages();
+    }
+
+    private void indexPage(Page page) {
+        pendingLastKeys.add(page.getLastKey());
+        pendingOffsets.add(sizeBytes);
+        pendingFromIndex = Math.max(pendingFromIndex, page.getFromIndex());
+        sizeBytes += page.getFrame().size();
+        cursor = cursor.advance(page);
+        if (cursor.afterKey() == 0) {
+            pendingOffsets.add(sizeBytes);
+            segments.add(new Segment(
+                    file,
+                    pendingFromIndex,
+                    cursor.ledgerIndex(),
+                    pendingLastKeys.toLongArray(),
+                    pendingOffsets.toLongArray()));
+            clearPendingPages();
+        }
+    }
+
+    private void clearPendingPages() {
+        pendingFromIndex = 0;
+        pendingLastKeys.clear();
+        pendingLastKeys.trim();
+        pendingOffsets.clear();
+        pendingOffsets.trim();
+    }
+}

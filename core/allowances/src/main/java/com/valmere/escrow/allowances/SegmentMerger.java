@@ -1,0 +1,75 @@
+package com.valmere.escrow.allowances;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Merges consecutive segments into one, holding one page of each in memory. */
+final class SegmentMerger {
+    private SegmentMerger() {}
+
+    /** {@code segments} are oldest first, and only the first may be full. The newest allowance of an account wins. */
+    static void merge(List<Segment> segments, SegmentEncoder.PageSink sink) throws IOException {
+        SegmentEncoder encoder = new SegmentEncoder(
+                segments.getFirst().fromIndex(), segments.getLast().toIndex(), sink);
+        PriorityQueue<Reader> readers = new PriorityQueue<>();
+        for (Segment segment : segments) {
+            Reader reader = new Reader(segment);
+            if (reader.advance()) {
+                readers.add(reader);
+            }
+        }
+        long previousKey = 0;
+        while (!readers.isEmpty()) {
+            Reader reader = readers.remove();
+            if (reader.key != previousKey) {
+                previousKey = reader.key;
+                encoder.add(reader.key, reader.page.getAllowance(reader.entry));
+            }
+            if (reader.advance()) {
+                readers.add(reader);
+            }
+        }
+        encoder.finish();
+    }
+
+    private static final class Reader implements Comparable<Reader> {
+        private final Segment segment;
+        private int pageIndex;
+        private Page page;
+        private long[] keys;
+        private int entry = -1;
+        private long key;
+
+        Reader(Segment segment) throws IOException {
+            this.segment = segment;
+            this.page = segment.readPage(0);
+            this.keys = page.decodeKeys();
+        }
+
+        /** Moves to the next larger key. Pages that came from different servers may overlap. */
+        boolean advance() throws IOException {
+            while (true) {
+                if (++entry < keys.length) {
+                    if (Long.compareUnsigned(keys[entry], key) > 0) {
+                        key = keys[entry];
+                        return true;
+                    }
+                } else if (++pageIndex < segment.getPageCount()) {
+                    page = segment.readPage(pageIndex);
+                    keys = page.decodeKeys();
+                    entry = -1;
+                } else {
+                    return false;
+                }
+            }
+        }
+
+        @Override
+        public int compareTo(Reader other) {
+            return key != other.key
+                    ? Long.compareUnsigned(key, other.key)
+                    : Long.compare(other.segment.toIndex(), segment.toIndex());
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package com.valmere.escrow.allowances;
+
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard's directory on this node. Confined to the event loop, which reads an immutable view while writes run in the
+ * background, one at a time.
+ *
+ * <p>The content can be fetched again, so a disk failure never halts the node: it falls back to what is intact.
+ */
+final class ShardDirectory {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardDirectory.class);
+    private static final long DELETION_RETRY_DELAY_MS = 5_000;
+
+    private final EventLoop loop;
+    private final int shard;
+    private final SegmentLog log;
+    private ShardView view = ShardView.EMPTY;
+    private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(false);
+    private boolean needsLoad;
+
+    /** Blocks until the files are loaded, so that a node that restarts during a cut has its allowances at once. */
+    ShardDirectory(EventLoop loop, Disk disk, int shard) {
+        this.loop = loop;
+        this.shard = shard;
+        this.log = new SegmentLog(disk);
+        try {
+            log.load();
+            installView();
+        } catch (IOException e) {
+            recordFailure(e);
+        }
+    }
+
+    Cursor getCursor() {
+        return view.cursor();
+    }
+
+    long getAllowance(long accountKey) {
+        try {
+            return view.findAllowance(accountKey);
+        } catch (IOException e) {
+            repairFiles(e);
+            return 0;
+        }
+    }
+
+    @Nullable
+    Page findNextPage(Cursor client) {
+        try {
+            return view.findNextPage(client);
+        } catch (IOException e) {
+            repairFiles(e);
+            return null;
+        }
+    }
+
+    /** Completes, never exceptionally, with whether any page continued the cursor. Callers await it before the next. */
+    CompletableFuture<Boolean> append(List<Page> pages) {
+        lastWrite = lastWrite.thenCompose(_ -> write(() -> log.append(pages)));
+        return lastWrite;
+    }
+
+    /** Completes once the deletion is durable. A failed one is repeated, and later writes wait for it. */
+    CompletableFuture<Boolean> clear() {
+        view = ShardView.EMPTY;
+        lastWrite = lastWrite.thenCompose(_ -> deleteAllFiles());
+        return lastWrite;
+    }
+
+    private CompletableFuture<Boolean> deleteAllFiles() {
+        view = ShardView.EMPTY;
+        return write(() -> {
+                    log.deleteAllFiles();
+                    return true;
+                })
+                .thenCompose(isDeleted -> isDeleted
+                        ? CompletableFuture.completedFuture(true)
+                        : Futures.createTimer(loop, DELETION_RETRY_DELAY_MS).thenCompose(_ -> deleteAllFiles()));
+    }
+
+    private CompletableFuture<Boolean> write(Callable<Boolean> change) {
+        boolean shouldLoad = needsLoad;
+        needsLoad = false;
+        return loop.runInBackground(() -> {
+                    if (shouldLoad) {
+                        log.load();
+                    }
+                    return change.call();
+                })
+                .handle((hasAdvanced, failure) -> {
+                    if (failure != null) {
+                        recordFailure(failure);
+                        return false;
+                    }
+                    installView();
+                    return hasAdvanced;
+                });
+    }
+
+    private void installView() {
+        view = log.createView();
+        for (DiskFile file : log.drainRetiredFiles()) {
+            try {
+                file.close();
+            } catch (IOException e) {
+                LOGGER.warn("cannot close a file of the allowance directory of shard {}", shard, e);
+            }
+        }
+    }
+
+    private void repairFiles(IOException cause) {
+        view = ShardView.EMPTY;
+        recordFailure(cause);
+        append(List.of());
+    }
+
+    private void recordFailure(Throwable cause) {
+        LOGGER.warn("the allowance directory of shard {} will be reloaded: {}", shard, cause.toString());
+        needsLoad = true;
+    }
+}

@@ -1,0 +1,127 @@
+package com.valmere.escrow.allowances;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.allowances.wire.DirectoryMessage;
+import com.valmere.escrow.allowances.wire.PageRequest;
+import com.valmere.escrow.allowances.wire.PageResponse;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a range of shards with long polls. A page says where it belongs, so a response may be lost, repeated or late.
+ * Confined to the event loop.
+ */
+public final class Subscription {
+    /** How long a subscription goes without an update before it repeats its request, to the fallbacks as well. */
+    public static final long RETRY_INTERVAL_MS = 2_000;
+
+    /** How long a store lets changes accumulate at its gateway, which bounds its nodes' wake-ups and writes. */
+    public static final long STORE_LINK_PAUSE_MS = 1_000;
+
+    /** {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives. */
+    public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
+
+    private final NodeContext context;
+    private final DirectoryReplica replica;
+    private final int firstShard;
+    private final int lastShard;
+    private final Supplier<Sources> sources;
+    private EventLoop.Timer timer;
+    private boolean isWriting;
+
+    Subscription(
+            NodeContext context, DirectoryReplica replica, int firstShard, int lastShard, Supplier<Sources> sources) {
+        this.context = context;
+        this.replica = replica;
+        this.firstShard = firstShard;
+        this.lastShard = lastShard;
+        this.sources = sources;
+        this.timer = context.loop().schedule(0, this::requestFromAllSources);
+    }
+
+    /** Asks the primary source now. Call it when that source changes. */
+    public void requestFromPrimary() {
+        NodeId primary = sources.get().primary();
+        if (primary != null) {
+            sendRequest(primary);
+        }
+        setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
+    }
+
+    void handleResponse(NodeId server, PageResponse response) throws InvalidProtocolBufferException {
+        Map<Integer, List<Page>> pagesByShard = new LinkedHashMap<>();
+        for (PageResponse.ShardPages shardPages : response.getShardsList()) {
+            if (!isWriting && shardPages.getShard() >= firstShard && shardPages.getShard() <= lastShard) {
+                List<Page> pages = new ArrayList<>();
+                for (ByteString frame : shardPages.getFramesList()) {
+                    pages.add(Page.parse(frame));
+                }
+                pagesByShard.put(shardPages.getShard(), pages);
+            }
+        }
+        if (pagesByShard.isEmpty()) {
+            return;
+        }
+        isWriting = true;
+        CompletableFuture<Boolean> writes = CompletableFuture.completedFuture(false);
+        for (Map.Entry<Integer, List<Page>> entry : pagesByShard.entrySet()) {
+            writes = writes.thenCompose(hasAdvanced -> replica.getShard(entry.getKey())
+                    .append(entry.getValue())
+                    .thenApply(hasShardAdvanced -> hasAdvanced || hasShardAdvanced));
+        }
+        writes.thenAccept(hasAdvanced -> {
+            isWriting = false;
+            if (hasAdvanced) {
+                replica.answerLongPolls();
+                requestNextPages(server, response.getHasMore());
+            }
+        });
+    }
+
+    private void requestNextPages(NodeId server, boolean hasMore) {
+        if (hasMore) {
+            sendRequest(server);
+            setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
+        } else if (server.role() == context.id().role()) {
+            requestFromPrimary();
+        } else {
+            setTimer(STORE_LINK_PAUSE_MS, this::requestFromPrimary);
+        }
+    }
+
+    private void requestFromAllSources() {
+        sources.get().fallbacks().forEach(this::sendRequest);
+        requestFromPrimary();
+    }
+
+    private void sendRequest(NodeId server) {
+        PageRequest.Builder request = PageRequest.newBuilder()
+                .setIsLongPoll(server.equals(sources.get().primary()));
+        for (int shard = firstShard; shard <= lastShard; shard++) {
+            request.addCursors(replica.getShard(shard).getCursor().toShardCursor(shard));
+        }
+        context.network()
+                .send(
+                        server,
+                        Channel.DIRECTORY,
+                        DirectoryMessage.newBuilder()
+                                .setRequest(request)
+                                .build()
+                                .toByteString());
+    }
+
+    private void setTimer(long delayMs, Runnable task) {
+        timer.cancel();
+        timer = context.loop().schedule(delayMs, task);
+    }
+}

@@ -1,0 +1,73 @@
+package com.valmere.escrow.localcluster.supplier;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.HttpSender.Answered;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.localcluster.supplier.ChargeRecord.Charge;
+import com.valmere.escrow.localcluster.supplier.StandInSupplier.Behavior;
+import com.valmere.escrow.node.outbox.JdkHttpSender;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests the supplier together with the outbox's real HTTP sender. */
+class StandInSupplierTest {
+    private final HttpSender sender = new JdkHttpSender();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void deduplicatesAcrossARestartWithATornRecord() throws IOException {
+        try (StandInSupplier supplier = startSupplier(true)) {
+            assertThat(postCharge(supplier, "a", 5)).isEqualTo(new Answered(201));
+        }
+        Files.writeString(directory.resolve("record"), "{\"idempotency_k", StandardOpenOption.APPEND);
+        try (StandInSupplier supplier = startSupplier(true)) {
+            assertThat(postCharge(supplier, "a", 5)).isEqualTo(new Answered(200));
+            assertThat(postCharge(supplier, "a", 6)).isEqualTo(new Answered(422));
+            assertThat(postCharge(supplier, "b", 5)).isEqualTo(new Answered(201));
+        }
+        try (StandInSupplier supplier = startSupplier(true)) {
+            assertThat(supplier.listCharges())
+                    .extracting(Charge::idempotencyKey)
+                    .containsExactly("a", "b");
+        }
+    }
+
+    @Test
+    void senderNeverRepeatsARequestWhoseReplyWasLostOnAReusedConnection() throws IOException {
+        try (StandInSupplier supplier = startSupplier(false)) {
+            postCharge(supplier, "a", 5);
+            supplier.setBehavior(_ -> Behavior.LOSE_REPLY);
+
+            assertThat(postCharge(supplier, "b", 5)).isInstanceOf(HttpSender.Unanswered.class);
+            assertThat(supplier.listCharges())
+                    .extracting(Charge::idempotencyKey)
+                    .containsExactly("a", "b");
+        }
+    }
+
+    @Test
+    void senderReportsARefusedConnectionAsNotSent() throws IOException {
+        StandInSupplier supplier = startSupplier(true);
+        supplier.close();
+
+        assertThat(postCharge(supplier, "a", 5)).isInstanceOf(HttpSender.NotSent.class);
+    }
+
+    private StandInSupplier startSupplier(boolean deduplicates) throws IOException {
+        return StandInSupplier.start(0, directory.resolve("record"), deduplicates);
+    }
+
+    private HttpSender.Result postCharge(StandInSupplier supplier, String key, int amount) {
+        return sender.post(new Receiver(supplier.getUrl(), 0), key, ("{\"amount\":" + amount + "}").getBytes(UTF_8))
+                .join();
+    }
+}

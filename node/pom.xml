@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.valmere.escrow</groupId>
+    <artifactId>escrow-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>escrow-node</artifactId>
+  <description>The process of a store or hub node: its main class, configuration and JVM options.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-hub</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>1.6.8</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,112 @@
+package com.valmere.escrow.node;
+
+import com.valmere.escrow.node.config.ConfigFiles;
+import com.valmere.escrow.node.config.ExtendedCertificate;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.security.Authenticator;
+import com.valmere.escrow.transport.security.CertifiedKey;
+import com.valmere.escrow.transport.security.NodeCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds a node's current credentials, and reloads them when their file changes. An invalid file changes nothing. */
+public final class CredentialsFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CredentialsFile.class);
+    private static final long POLL_INTERVAL_MS = 1_000;
+
+    private final NodeId node;
+    private final Path file;
+    private final Path certificateFile;
+    private volatile Authenticator authenticator;
+    private String loadedVersion;
+    private boolean isCurrent = true;
+
+    public CredentialsFile(NodeId node, Path file) throws IOException {
+        this.node = node;
+        this.file = file;
+        this.certificateFile = ExtendedCertificate.getFile(file);
+        this.loadedVersion = readVersion();
+        this.authenticator = loadAuthenticator();
+    }
+
+    public Authenticator getAuthenticator() {
+        return authenticator;
+    }
+
+    /** Returns false while the file is invalid, and earlier credentials are in use. Call it on the event loop. */
+    boolean isCurrent() {
+        return isCurrent;
+    }
+
+    /** Calls {@code listener} on {@code loop} after each reload. */
+    void watchFile(EventLoop loop, Runnable listener) {
+        loop.schedule(POLL_INTERVAL_MS, () -> {
+            String version = readVersion();
+            if (version.equals(loadedVersion)) {
+                watchFile(loop, listener);
+                return;
+            }
+            loadedVersion = version;
+            loop.runInBackground(this::loadAuthenticator).whenComplete((loaded, failure) -> {
+                watchFile(loop, listener);
+                isCurrent = failure == null;
+                if (failure == null) {
+                    authenticator = loaded;
+                    LOGGER.info("reloaded {}", file);
+                    listener.run();
+                } else {
+                    LOGGER.error("keeping the previous credentials: {}", failure.getMessage());
+                }
+            });
+        });
+    }
+
+    /** Verifies and saves {@code extended}, which the next poll loads. Blocks, and is thread-safe. */
+    void saveCertificate(ExtendedCertificate extended) throws CertificateException, IOException {
+        authenticator.verifyExtension(CertifiedKey.parseCertificate(extended.certificate()));
+        ConfigFiles.writeJson(certificateFile, extended);
+    }
+
+    private String readVersion() {
+        return readVersion(file) + " " + readVersion(certificateFile);
+    }
+
+    private static String readVersion(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return attributes.fileKey() + " " + attributes.lastModifiedTime().toMillis() + " " + attributes.size();
+        } catch (IOException e) {
+            return "unreadable";
+        }
+    }
+
+    private Authenticator loadAuthenticator() throws IOException {
+        try {
+            NodeCredentials credentials = ConfigFiles.readJson(file, NodeCredentials.class);
+            Authenticator original = new Authenticator(node, credentials);
+            return Files.exists(certificateFile) ? applyExtension(original, credentials) : original;
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** An extension becomes obsolete when the credentials get a new key, so an unusable one is not an error. */
+    private Authenticator applyExtension(Authenticator original, NodeCredentials credentials) {
+        try {
+            byte[] certificate = ConfigFiles.readJson(certificateFile, ExtendedCertificate.class)
+                    .certificate();
+            original.verifyExtension(CertifiedKey.parseCertificate(certificate));
+            return new Authenticator(node, credentials.withCertificate(certificate));
+        } catch (GeneralSecurityException | IOException e) {
+            LOGGER.info("ignoring {}: {}", certificateFile, e.getMessage());
+            return original;
+        }
+    }
+}

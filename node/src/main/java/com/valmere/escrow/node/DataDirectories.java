@@ -1,0 +1,67 @@
+package com.valmere.escrow.node;
+
+import com.valmere.escrow.allowances.DirectoryReplica;
+import com.valmere.escrow.hub.RestoreMarker;
+import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** An operator's changes to the data directory of a stopped node. They run on the node's own host. */
+public final class DataDirectories {
+    private interface DiskSealer {
+        void sealDisk(Disk disk, NodeId id) throws IOException;
+    }
+
+    private DataDirectories() {}
+
+    /** Makes a node that has never run a founding member of its group. Fails unless its data directory is empty. */
+    public static void formatDirectory(Path configFile) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        Path directory = Path.of(config.dataDirectory());
+        try (var _ = new DataDirectoryLock(directory);
+                Stream<Path> entries = Files.list(directory)) {
+            // The root of a dedicated ext4 volume holds lost+found.
+            if (entries.anyMatch(
+                    entry -> !entry.endsWith(DataDirectoryLock.FILE_NAME) && !entry.endsWith("lost+found"))) {
+                throw new IOException("cannot format " + config.id() + ": " + directory + " is not empty");
+            }
+            RaftReplicaFactory.formatDisk(LocalDisk.open(directory), config.id());
+        }
+    }
+
+    /** Lets a node vote with a copied or restored data directory: see {@link RaftReplicaFactory#trustDisk}. */
+    public static void trustDirectory(Path configFile) throws IOException {
+        sealDirectory(configFile, RaftReplicaFactory::trustDisk);
+    }
+
+    /** Lets a node's peers refill from its data directory alone: see {@link RaftReplicaFactory#promoteDisk}. */
+    public static void promoteDirectory(Path configFile) throws IOException {
+        sealDirectory(configFile, RaftReplicaFactory::promoteDisk);
+    }
+
+    private static void sealDirectory(Path configFile, DiskSealer sealer) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        Path directory = Path.of(config.dataDirectory());
+        try (var _ = new DataDirectoryLock(directory)) {
+            LocalDisk disk = LocalDisk.open(directory);
+            // Two empty nodes would outvote the one that has the group's data.
+            if (!DiskSeals.isFormatted(disk)) {
+                throw new IOException("cannot trust " + config.id() + ": " + directory + " holds no data of this node."
+                        + " Move its data directory there, or start it empty without this command.");
+            }
+            if (config.id().role() == NodeId.Role.HUB) {
+                // Its allowances come from other nodes too, so they may be ahead of every restored Raft log.
+                DirectoryReplica.deleteFiles(disk, config.settings().shardCount());
+                RestoreMarker.write(disk, System.currentTimeMillis());
+            }
+            sealer.sealDisk(disk, config.id());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package com.valmere.escrow.node;
+
+import com.valmere.escrow.runtime.NodeId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The JVM options of node processes. journal/store-process-cost.md,
+ * journal/store-pauses.md and journal/real-rate-latency.md have what each option gains.
+ */
+public final class JvmOptions {
+    /** The system property in which the launcher names the installation's directory of jars. */
+    public static final String LIBRARY_DIRECTORY_PROPERTY = "escrow.library.directory";
+
+    private static final List<String> JAVA_COMMAND = List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Dio.netty.leakDetection.level=disabled",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders",
+            // The AOT cache needs one setting for all nodes. It limits a heap to 32 GiB.
+            "-XX:+UseCompressedOops",
+            // The memory-mapped counters file stalls safepoints while the disk is busy.
+            "-XX:-UsePerfData",
+            // A node that shares its cores wakes with a cold TLB.
+            "-XX:+UseTransparentHugePages",
+            "-XX:+UnlockDiagnosticVMOptions",
+            // Relocating the AOT cache to a random address would give each process a private copy of it.
+            "-XX:ArchiveRelocationMode=0");
+
+    static final List<String> STORE_OPTIONS = List.of(
+            // G1 collects the old generation concurrently. The full catalog and its slices take about 30 MiB of it.
+            "-XX:+UseG1GC",
+            "-Xms96m",
+            "-Xmn48m",
+            // An array above half a region, such as a log segment's index of 1 MiB, can start a concurrent collection.
+            "-XX:G1HeapRegionSize=4m",
+            "-XX:ParallelGCThreads=2",
+            // The young generation is fixed, so a heap that grew with the time spent collecting would gain nothing.
+            "-XX:GCTimeRatio=1",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1ExpandByPercentOfAvailable=0",
+            // No request outlives two collections, so a longer-lived object is not worth copying again.
+            "-XX:MaxTenuringThreshold=2",
+            "-XX:MaxRAMPercentage=50",
+            "-XX:ErgoHeapSizeLimit=2560m",
+            "-XX:TrimNativeHeapInterval=20000",
+            // A code cache below 240 MiB is one segment, not three, and so fills fewer huge pages.
+            "-XX:ReservedCodeCacheSize=64m",
+            // Otherwise each 10 MiB of new code starts a concurrent collection, with its two pauses.
+            "-XX:SweeperThreshold=60",
+            "-XX:CICompilerCount=2",
+            // A store wakes with cold caches, where optimized code halves the time of a sale. These thresholds compile
+            // the sale path within a minute at the usual rate.
+            "-XX:Tier3InvokeNotifyFreqLog=8",
+            "-XX:Tier4InvocationThreshold=1000",
+            // Less inlining and no unrolling save compilation time and memory. Still less would slow a saturated store.
+            "-XX:FreqInlineSize=120",
+            "-XX:InlineSmallCode=800",
+            "-XX:LoopUnrollLimit=0",
+            // The profiling code before it is compiled once, and with little inlining, which saves 4 MiB.
+            "-XX:Tier3DelayOn=100000",
+            "-XX:C1MaxInlineSize=6",
+            // On a busy machine, compilation and background work yield to the event loop. The values are nice values.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:VMThreadPriority=0",
+            "-XX:CompilerThreadPriority=12",
+            "-XX:JavaPriority1_To_OSPriority=8",
+            // That policy would warn that it may need root, which lowering a priority does not.
+            "-XX:-PrintWarnings",
+            // Two JVM threads otherwise wake five times a second.
+            "-XX:AsyncDeflationInterval=0",
+            "-XX:ServiceThreadCleanupInterval=0");
+
+    private static final List<String> HUB_OPTIONS = List.of(
+            "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=4", "-Xms64m", "-XX:MaxRAMPercentage=50");
+
+    private JvmOptions() {}
+
+    /** Returns this process's {@code java}, with the options that all nodes and their ahead-of-time cache share. */
+    public static List<String> getJavaCommand() {
+        return Stream.concat(JAVA_COMMAND.stream(), NativeLibraries.getJavaOptions().stream())
+                .toList();
+    }
+
+    public static List<String> getRoleOptions(NodeId.Role role) {
+        return role == NodeId.Role.STORE ? STORE_OPTIONS : HUB_OPTIONS;
+    }
+
+    /** Reads ESCROW_STORE_JAVA_OPTIONS or ESCROW_HUB_JAVA_OPTIONS. They come last, and so override the defaults. */
+    public static List<String> readUserOptions(NodeId.Role role) {
+        String options = System.getenv()
+                .getOrDefault("ESCROW_" + role + "_JAVA_OPTIONS", "")
+                .strip();
+        return options.isEmpty() ? List.of() : List.of(options.split("\\s+"));
+    }
+}

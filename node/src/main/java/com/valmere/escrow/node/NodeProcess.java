@@ -1,0 +1,154 @@
+package com.valmere.escrow.node;
+
+import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.runtime.Network;
+import com.valmere.escrow.runtime.Node;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.transport.LocalDisk;
+import com.valmere.escrow.transport.NettyEventLoop;
+import com.valmere.escrow.transport.PrometheusMetrics;
+import com.valmere.escrow.transport.http.HttpLimits;
+import com.valmere.escrow.transport.http.HttpServer;
+import com.valmere.escrow.transport.peer.NetworkBridge;
+import com.valmere.escrow.transport.peer.PeerNetwork;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link Node} on the production runtime. Call its methods on another thread than the event loop's. */
+public final class NodeProcess implements AutoCloseable {
+    private static final int STORE_BACKGROUND_THREAD_COUNT = 4;
+    private static final int HUB_BACKGROUND_THREAD_COUNT = 16;
+    private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
+    private static final long HANDOVER_TIMEOUT_MS = 3_000;
+    private static final long DRAIN_TIMEOUT_MS = 2_000;
+    private static final long DRAIN_POLL_INTERVAL_MS = 10;
+
+    private final NodeConfig config;
+    private final NettyEventLoop loop;
+
+    /** Carries the peer connections. At a store it is {@link #loop}, because a commit there cannot afford two hand-offs. */
+    private final NettyEventLoop networkLoop;
+
+    /** Runs a hub's archive. At a store it is {@link #loop}. */
+    private final NettyEventLoop archiveLoop;
+
+    private final DataDirectoryLock lock;
+    private final CredentialsFile credentials;
+    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final Router router = new Router();
+    private final PeerNetwork network;
+    private final HttpServer httpServer;
+    private volatile @Nullable Node node;
+    private volatile boolean isShuttingDown;
+
+    public NodeProcess(NodeConfig config, BiConsumer<String, Throwable> haltHandler) throws IOException {
+        boolean isStore = config.id().role() == NodeId.Role.STORE;
+        this.config = config;
+        credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
+        lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
+        loop = new NettyEventLoop(isStore ? STORE_BACKGROUND_THREAD_COUNT : HUB_BACKGROUND_THREAD_COUNT, haltHandler);
+        networkLoop = isStore ? loop : NettyEventLoop.createSecondaryLoop("node-network", 1, haltHandler);
+        archiveLoop = isStore
+                ? loop
+                : NettyEventLoop.createSecondaryLoop("node-archive", HUB_BACKGROUND_THREAD_COUNT, haltHandler);
+        network = new PeerNetwork(config.id(), networkLoop, config.peers(), credentials::getAuthenticator, metrics);
+        httpServer = new HttpServer(
+                loop, router, isStore ? HttpLimits.STORE : HttpLimits.HUB, credentials::getAuthenticator, metrics);
+    }
+
+    /** Binds both ports, creates the node on the event loop, and only then accepts connections. */
+    public void start(Function<NodeContext, Node> nodeFactory) throws IOException {
+        boolean isTls = !config.httpListenAddress().isLoopback();
+        List<Channel> listeners = List.of(
+                networkLoop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
+                loop.getSockets()
+                        .bind(config.httpListenAddress(), channel -> httpServer.acceptConnection(channel, isTls)));
+        LocalDisk disk = LocalDisk.open(Path.of(config.dataDirectory()), loop::flushOutput);
+        NodeContext context = new NodeContext(
+                config.id(),
+                config.settings().shardCount(),
+                config.settings().timeouts(),
+                loop,
+                networkLoop == loop ? network : new NetworkBridge(network, networkLoop, loop),
+                disk,
+                new SecureRandom(),
+                metrics);
+        CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context), disk), loop)
+                .join();
+        listeners.forEach(listener -> listener.config().setAutoRead(true));
+    }
+
+    /** Returns {@code context} for the parts of a node that run beside its peer connections. */
+    NodeContext createNetworkContext(NodeContext context) {
+        return copyContext(context, networkLoop, network);
+    }
+
+    NodeContext createArchiveContext(NodeContext context) {
+        return copyContext(context, archiveLoop, new NetworkBridge(network, networkLoop, archiveLoop));
+    }
+
+    private NodeContext copyContext(NodeContext context, NettyEventLoop newLoop, Network newNetwork) {
+        return new NodeContext(
+                context.id(),
+                context.shardCount(),
+                context.timeouts(),
+                newLoop,
+                newNetwork,
+                context.disk(),
+                context.random(),
+                metrics);
+    }
+
+    /** Reports not ready, hands leadership over and lets pending requests finish, all within a bounded time. */
+    public void prepareShutdown() {
+        isShuttingDown = true;
+        Node startedNode = node;
+        if (startedNode == null) {
+            return;
+        }
+        CompletableFuture.supplyAsync(startedNode::prepareShutdown, loop)
+                .thenCompose(Function.identity())
+                .orTimeout(HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null)
+                .join();
+        CompletableFuture<Void> drained = new CompletableFuture<>();
+        loop.execute(() -> loop.scheduleRepeatedly(DRAIN_POLL_INTERVAL_MS, () -> {
+            if (httpServer.getPendingRequestCount() == 0) {
+                loop.flushOutput();
+                drained.complete(null);
+            }
+        }));
+        drained.completeOnTimeout(null, DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        loop.close();
+        archiveLoop.close();
+        networkLoop.close();
+        lock.close();
+    }
+
+    private void registerNode(Node startedNode, LocalDisk disk) {
+        node = startedNode;
+        SystemEndpoints.register(
+                router,
+                () -> startedNode.isReady() && !isShuttingDown && !disk.hasSyncOlderThan(HUNG_SYNC_AGE),
+                metrics);
+        CertificateEndpoint.register(router, loop, credentials);
+        startedNode.registerRoutes(router);
+        credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));
+        ProcessMetrics.register(metrics, config, startedNode, credentials);
+    }
+}

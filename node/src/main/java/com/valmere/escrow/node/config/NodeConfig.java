@@ -1,0 +1,38 @@
+package com.valmere.escrow.node.config;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.transport.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * The content of a node's {@code node.json}. Relative paths start at that file's directory.
+ *
+ * @param region the node's hub, or the hub that its store prefers
+ * @param peers the address of every node that this one dials
+ */
+public record NodeConfig(
+        NodeId id,
+        int region,
+        Address peerListenAddress,
+        Address httpListenAddress,
+        String dataDirectory,
+        String credentialsFile,
+        Map<NodeId, Address> peers,
+        ChainSettings settings) {
+    /** Reads {@code configFile}, and makes its paths absolute. */
+    public static NodeConfig read(Path configFile) throws IOException {
+        NodeConfig config = ConfigFiles.readJson(configFile, NodeConfig.class);
+        Path absoluteFile = configFile.toAbsolutePath();
+        return new NodeConfig(
+                config.id,
+                config.region,
+                config.peerListenAddress,
+                config.httpListenAddress,
+                absoluteFile.resolveSibling(config.dataDirectory).normalize().toString(),
+                absoluteFile.resolveSibling(config.credentialsFile).normalize().toString(),
+                config.peers,
+                config.settings);
+    }
+}

@@ -1,0 +1,204 @@
+package com.valmere.escrow.node.outbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import com.valmere.escrow.hub.outbox.HttpSender;
+import com.valmere.escrow.hub.outbox.HttpSender.Answered;
+import com.valmere.escrow.hub.outbox.HttpSender.NotSent;
+import com.valmere.escrow.hub.outbox.HttpSender.Result;
+import com.valmere.escrow.hub.outbox.HttpSender.Unanswered;
+import com.valmere.escrow.hub.outbox.Receiver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sends to an HTTPS receiver on loopback. */
+class JdkHttpSenderTest {
+    private static final String KEY_STORE_PASSWORD = "password";
+    private static SSLContext tlsContext;
+
+    private final List<Headers> requests = new CopyOnWriteArrayList<>();
+    private volatile HttpHandler handler = exchange -> exchange.sendResponseHeaders(200, -1);
+    private HttpSender sender = new JdkHttpSender(HttpClient.newBuilder().sslContext(tlsContext));
+    private HttpsServer server;
+    private String credentialFile;
+
+    @BeforeAll
+    static void createCertificate(@TempDir Path directory)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        Path file = directory.resolve("receiver.p12");
+        List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+        command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=receiver", "-ext", "san=ip:127.0.0.1"));
+        command.addAll(List.of("-keystore", file.toString(), "-storepass", KEY_STORE_PASSWORD));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+
+        KeyStore keyStore = KeyStore.getInstance(file.toFile(), KEY_STORE_PASSWORD.toCharArray());
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(keyStore, KEY_STORE_PASSWORD.toCharArray());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(keyStore);
+        tlsContext = SSLContext.getInstance("TLS");
+        tlsContext.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    }
+
+    @BeforeEach
+    void startReceiver() throws IOException {
+        server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                requests.add(exchange.getRequestHeaders());
+                handler.handle(exchange);
+            }
+        });
+        server.start();
+    }
+
+    @AfterEach
+    void stopReceiver() {
+        server.stop(0);
+    }
+
+    @Test
+    void requestToAnUntrustedCertificateIsNotSent() {
+        sender = new JdkHttpSender();
+
+        assertThat(postCharge()).isInstanceOf(NotSent.class).asString().contains("TLS handshake");
+        assertThat(requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "HTTP/1.1 400 Bad Request\r\n\r\n"})
+    void requestIsNotSentIfTheHandshakeIsClosedOrAnsweredInPlaintext(String reply) throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Result> result = postCharge(listener.getLocalPort());
+            try (Socket socket = listener.accept()) {
+                socket.getOutputStream().write(reply.getBytes(UTF_8));
+                socket.shutdownOutput();
+
+                assertThat(result.join()).isInstanceOf(NotSent.class);
+            }
+        }
+    }
+
+    @Test
+    void connectionThatClosesAfterTheRequestLeavesItUnanswered() {
+        handler = HttpExchange::close;
+
+        assertThat(postCharge()).isInstanceOf(Unanswered.class);
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
+    void statusCountsAlthoughTheBodyIsTruncated() {
+        handler = exchange -> {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+        };
+
+        // The end of the stream races with the client's parsing of the headers.
+        for (int i = 0; i < 20; i++) {
+            assertThat(postCharge()).isEqualTo(new Answered(200));
+        }
+    }
+
+    @Test
+    void parsesRetryAfterAsSecondsOrADate() {
+        String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                ZonedDateTime.now(ZoneOffset.UTC).plusHours(1));
+
+        assertThat(getAnswer(429, "Retry-After", "120").retryAfterMs()).isEqualTo(120_000);
+        assertThat(getAnswer(503, "Retry-After", date).retryAfterMs()).isBetween(3_000_000L, 3_600_000L);
+        assertThat(getAnswer(429, "Retry-After", "-1")).isEqualTo(new Answered(429));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"401, WWW-Authenticate, true", "401, Server, true", "403, WWW-Authenticate, true", "403, Server, false"
+    })
+    void recognizesARefusedCredential(int status, String headerName, boolean isExpected) {
+        assertThat(getAnswer(status, headerName, "Bearer").isCredentialRefusal())
+                .isEqualTo(isExpected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abc, Authorization, Bearer abc", "Basic YTpi, Authorization, Basic YTpi", "X-Key: a b, X-Key, a b"})
+    void readsTheCredentialFileForEachRequest(
+            String line, String headerName, String expectedValue, @TempDir Path directory) throws IOException {
+        credentialFile =
+                Files.writeString(directory.resolve("credential"), "old").toString();
+        postCharge();
+        Files.writeString(Path.of(credentialFile), line + "\n");
+        postCharge();
+
+        assertThat(requests.getLast().get(headerName)).containsExactly(expectedValue);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"\n", "secret\nsecond line"})
+    void missingOrInvalidCredentialFileSendsNothing(String content, @TempDir Path directory) throws IOException {
+        credentialFile = directory.resolve("credential").toString();
+        if (content != null) {
+            Files.writeString(Path.of(credentialFile), content);
+        }
+
+        assertThat(postCharge())
+                .isInstanceOf(NotSent.class)
+                .asString()
+                .contains(credentialFile)
+                .doesNotContain("secret");
+        assertThat(requests).isEmpty();
+    }
+
+    private Answered getAnswer(int status, String headerName, String headerValue) {
+        handler = exchange -> {
+            exchange.getResponseHeaders().add(headerName, headerValue);
+            exchange.sendResponseHeaders(status, -1);
+        };
+        return (Answered) postCharge();
+    }
+
+    private Result postCharge() {
+        return postCharge(server.getAddress().getPort()).join();
+    }
+
+    private CompletableFuture<Result> postCharge(int port) {
+        Receiver receiver = new Receiver(URI.create("https://127.0.0.1:" + port + "/"), 0, credentialFile);
+        return sender.post(receiver, "key", "{}".getBytes(UTF_8));
+    }
+}
