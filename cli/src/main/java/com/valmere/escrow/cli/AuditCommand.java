@@ -6,7 +6,7 @@ import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.audit.AuditReport;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

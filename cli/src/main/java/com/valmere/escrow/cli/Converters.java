@@ -1,6 +1,6 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
+import com.valmere.escrow.hub.audit.AuditEndpoint;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.NodeId;

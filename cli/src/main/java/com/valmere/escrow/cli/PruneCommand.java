@@ -1,7 +1,7 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.audit.Audit;
-import com.valmere.escrow.hub.archive.audit.AuditEndpoint;
+import com.valmere.escrow.hub.audit.AuditEndpoint;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

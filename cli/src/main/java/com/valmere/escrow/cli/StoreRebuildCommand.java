@@ -8,7 +8,7 @@ import com.valmere.escrow.admin.launch.NodeProcesses;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
-import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
+import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.RecordRestore;
 import com.valmere.escrow.replication.Replica;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.outbox.HttpSender;
-import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;

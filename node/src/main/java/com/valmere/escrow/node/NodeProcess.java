@@ -5,7 +5,7 @@ import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.transport.LocalDisk;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;

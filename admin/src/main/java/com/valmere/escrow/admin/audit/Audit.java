@@ -6,7 +6,7 @@ import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
 import java.util.ArrayList;

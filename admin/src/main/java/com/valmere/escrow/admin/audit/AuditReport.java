@@ -1,7 +1,7 @@
 package com.valmere.escrow.admin.audit;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import java.util.List;
 
 /**

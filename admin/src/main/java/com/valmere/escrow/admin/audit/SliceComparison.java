@@ -2,7 +2,7 @@ package com.valmere.escrow.admin.audit;
 
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.deployment.NodePlacement;
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;

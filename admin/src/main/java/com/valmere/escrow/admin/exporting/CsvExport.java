@@ -2,7 +2,7 @@ package com.valmere.escrow.admin.exporting;
 
 import com.valmere.escrow.admin.SpreadsheetText;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.http.QueryParameters;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.Writer;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.admin.importing;
 
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.protocol.Skus;
 import java.util.Set;
 import java.util.function.IntPredicate;

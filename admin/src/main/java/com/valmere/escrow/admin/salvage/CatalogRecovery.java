@@ -4,7 +4,7 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.protocol.Skus;
 import java.util.ArrayList;
 import java.util.Collection;

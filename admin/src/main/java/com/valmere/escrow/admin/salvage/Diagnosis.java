@@ -1,7 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
-import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
-import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.LogSummary;

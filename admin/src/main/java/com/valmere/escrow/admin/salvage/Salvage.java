@@ -1,9 +1,9 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.hub.archive.rebuild.RebuiltStore;
-import com.valmere.escrow.hub.archive.rebuild.SalvageStatus;
-import com.valmere.escrow.hub.archive.rebuild.SalvagedPage;
+import com.valmere.escrow.hub.rebuild.RebuiltStore;
+import com.valmere.escrow.hub.rebuild.SalvageStatus;
+import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.salvage.SurvivingLog;

@@ -1,8 +1,8 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.FileTrees;
-import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;

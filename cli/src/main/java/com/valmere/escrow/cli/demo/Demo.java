@@ -7,7 +7,7 @@ import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.audit.AuditReport;
 import com.valmere.escrow.hub.api.ItemDocument;
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.LocalNetwork;

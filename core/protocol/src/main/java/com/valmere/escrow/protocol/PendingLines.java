@@ -1,6 +1,5 @@
 package com.valmere.escrow.protocol;
 
-import com.valmere.escrow.protocol.json.Fingerprint;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,9 +3,11 @@ package com.valmere.escrow.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.TestGroup.Member;
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.io.MessageFiles;
 import com.valmere.escrow.replication.log.Lineage;
 import com.valmere.escrow.replication.log.TruncatedEntries;
+import com.valmere.escrow.replication.replica.StoppedReplica;
 import com.valmere.escrow.replication.wire.LogRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.simulator.LinkConditions;

@@ -3,6 +3,7 @@ package com.valmere.escrow.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.TestGroup.Member;
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.Seeds;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.replication.TestGroup.Member;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

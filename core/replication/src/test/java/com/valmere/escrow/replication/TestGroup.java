@@ -2,6 +2,9 @@ package com.valmere.escrow.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.replication.gate.PreservedDirectories;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
+import com.valmere.escrow.replication.replica.StoppedReplica;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;

@@ -1,8 +1,10 @@
 package com.valmere.escrow.hub.api;
 
 import com.valmere.escrow.hub.api.Pages.RecordList;
-import com.valmere.escrow.hub.outbox.ActionDocuments;
-import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.http.ActionDocuments;
+import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.http.ObjectReader;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.ExternalAction;

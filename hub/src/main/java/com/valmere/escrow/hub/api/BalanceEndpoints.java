@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.outbox.ActionDocuments;
+import com.valmere.escrow.hub.http.ActionDocuments;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.protocol.Identifiers;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.wire.ItemView;
 
 /** An item's ledger entry, as the API writes it and its clients read it. */

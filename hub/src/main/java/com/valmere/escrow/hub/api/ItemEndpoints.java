@@ -1,6 +1,8 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.http.ObjectReader;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ItemView;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;

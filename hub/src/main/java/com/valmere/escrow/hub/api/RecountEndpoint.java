@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecountView;

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;

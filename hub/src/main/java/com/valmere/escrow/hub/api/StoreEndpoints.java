@@ -1,6 +1,8 @@
 package com.valmere.escrow.hub.api;
 
-import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.hub.http.ObjectReader;
+import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;

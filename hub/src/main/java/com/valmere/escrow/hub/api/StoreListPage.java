@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package com.valmere.escrow.hub.feed;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.api.ObjectReader;
-import com.valmere.escrow.hub.api.QueryParameters;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
-import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.hub.http.ObjectReader;
+import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.LedgerQuery;

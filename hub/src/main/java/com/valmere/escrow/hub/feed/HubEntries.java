@@ -1,9 +1,9 @@
 package com.valmere.escrow.hub.feed;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.outbox.ActionDocuments;
-import com.valmere.escrow.hub.outbox.ApiValues;
+import com.valmere.escrow.hub.http.ActionDocuments;
+import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerQuery;

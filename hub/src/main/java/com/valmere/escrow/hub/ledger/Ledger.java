@@ -2,7 +2,10 @@ package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.ledger.accounts.AllowanceListener;
+import com.valmere.escrow.hub.ledger.accounts.AllowanceView;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerCommand;

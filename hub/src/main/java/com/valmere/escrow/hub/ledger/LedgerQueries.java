@@ -1,10 +1,13 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.MessageLite;
+import com.valmere.escrow.hub.ledger.records.OpenActions;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
-import com.valmere.escrow.hub.records.RecordList;
+import com.valmere.escrow.hub.recordfile.RecordList;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.ItemLabel;

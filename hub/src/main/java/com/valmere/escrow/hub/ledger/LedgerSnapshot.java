@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
-import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.replication.Snapshot;

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.outbox;
 
+import com.valmere.escrow.hub.http.ActionDocuments;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.DeliveryQueue.Delivery;
 import com.valmere.escrow.hub.routing.CommandSubmitter;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.routing;
 
-import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;

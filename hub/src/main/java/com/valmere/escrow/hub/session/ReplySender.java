@@ -3,6 +3,8 @@ package com.valmere.escrow.hub.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.gateway.PeerBatcher;
+import com.valmere.escrow.hub.gateway.ReportBatcher;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.ReplyBatch;

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.ledger.catalog.DemandTokens;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.ImportDemand;
 import com.valmere.escrow.hub.wire.LedgerCommand;

@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.ledger;
 
-import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.BalanceView;
 import com.valmere.escrow.hub.wire.CommandResult;

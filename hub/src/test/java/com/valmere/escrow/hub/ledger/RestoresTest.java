@@ -2,7 +2,9 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.outbox.ActionDocuments;
+import com.valmere.escrow.hub.http.ActionDocuments;
+import com.valmere.escrow.hub.ledger.records.ActionBacklog;
+import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.ExternalAction;

@@ -3,7 +3,7 @@ package com.valmere.escrow.hub.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.Simulator;

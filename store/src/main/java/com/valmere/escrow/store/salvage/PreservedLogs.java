@@ -1,7 +1,7 @@
 package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.protocol.wire.StoreSeed;
-import com.valmere.escrow.replication.PreservedDirectories;
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.log.LogSettings;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
-import com.valmere.escrow.replication.StoppedReplica;
+import com.valmere.escrow.replication.replica.StoppedReplica;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.log.LogReader;

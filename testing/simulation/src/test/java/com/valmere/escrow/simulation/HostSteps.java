@@ -2,7 +2,7 @@ package com.valmere.escrow.simulation;
 
 import com.valmere.escrow.allowances.DirectoryReplica;
 import com.valmere.escrow.hub.RestoreMarker;
-import com.valmere.escrow.replication.RaftReplicaFactory;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedHost;

@@ -1,9 +1,9 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.model.RunObserver;

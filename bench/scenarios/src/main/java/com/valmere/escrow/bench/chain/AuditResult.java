@@ -1,6 +1,6 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import java.util.List;
 import java.util.stream.Stream;
 

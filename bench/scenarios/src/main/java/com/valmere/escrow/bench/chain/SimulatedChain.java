@@ -1,12 +1,12 @@
 package com.valmere.escrow.bench.chain;
 
 import com.valmere.escrow.hub.HubSettings;
-import com.valmere.escrow.hub.archive.audit.HubAudit;
+import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.Receiver;
-import com.valmere.escrow.replication.RaftReplicaFactory;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;

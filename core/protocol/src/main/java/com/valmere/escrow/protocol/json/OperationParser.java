@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol.json;
 import static java.util.Objects.requireNonNull;
 
 import com.valmere.escrow.protocol.DeliveryReason;
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.Identity;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.replication.gate;
 
-import com.valmere.escrow.replication.PreservedDirectories;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.CorruptLogException;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.transport.http;
 
 import com.valmere.escrow.runtime.http.HttpResponse;
-import com.valmere.escrow.runtime.http.Router;
+import com.valmere.escrow.runtime.router.Router;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;

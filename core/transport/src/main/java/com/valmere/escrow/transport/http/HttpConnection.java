@@ -2,8 +2,8 @@ package com.valmere.escrow.transport.http;
 
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
-import com.valmere.escrow.runtime.http.Router;
 import com.valmere.escrow.runtime.http.Routes.Access;
+import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.transport.NettyEventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;

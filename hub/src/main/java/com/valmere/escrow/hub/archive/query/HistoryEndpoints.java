@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.archive.query;
 
-import com.valmere.escrow.hub.api.QueryParameters;
+import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;

@@ -1,12 +1,12 @@
 package com.valmere.escrow.hub.archive.query;
 
-import com.valmere.escrow.hub.LedgerClient;
 import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.OperationQuery;
 import com.valmere.escrow.hub.wire.Page;

@@ -2,7 +2,7 @@ package com.valmere.escrow.hub.archive.query;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
-import com.valmere.escrow.hub.ledger.Generations;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds operations in the extents of one store. Blocking and thread-safe. */
 public final class OperationScanner {
     /** Ends a page early, which keeps its JSON below the network's message size. */
-    static final int MAX_PAGE_SIZE_BYTES = 12 << 20;
+    public static final int MAX_PAGE_SIZE_BYTES = 12 << 20;
 
     /** The length of a JSON escape sequence. */
     private static final int MAX_CHARACTER_SIZE_BYTES = 6;
@@ -42,7 +42,7 @@ public final class OperationScanner {
     private static final long MAX_VOID_DELAY_MS = Duration.ofDays(8).toMillis();
 
     /** {@code hasMore} tells whether the extents hold an operation beyond the page. */
-    record OperationPage(List<RecordedOperation> operations, boolean hasMore) {}
+    public record OperationPage(List<RecordedOperation> operations, boolean hasMore) {}
 
     private record ScanKey(Extent extent, long afterPosition) {}
 
@@ -59,7 +59,7 @@ public final class OperationScanner {
     }
 
     /** Returns an upper bound of the size of an operation's JSON. */
-    static int estimateSizeBytes(RecordedOperation recorded) {
+    public static int estimateSizeBytes(RecordedOperation recorded) {
         TillRequest request = recorded.request();
         String operationText = switch (request.operation()) {
             case Operation.SupplierCharge charge -> charge.supplier();
@@ -85,7 +85,8 @@ public final class OperationScanner {
     }
 
     /** The page ends at {@code limit} operations, or with the one that reaches {@code maxSizeBytes}. */
-    OperationPage readPage(List<Extent> extents, long afterPosition, int limit, int maxSizeBytes) throws IOException {
+    public OperationPage readPage(List<Extent> extents, long afterPosition, int limit, int maxSizeBytes)
+            throws IOException {
         List<RecordedOperation> operations = new ArrayList<>();
         int sizeBytes = 0;
         for (Extent extent : extents) {

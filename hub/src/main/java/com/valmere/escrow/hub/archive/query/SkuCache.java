@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.archive.query;
 
-import com.valmere.escrow.hub.LedgerClient;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.protocol.Keys;

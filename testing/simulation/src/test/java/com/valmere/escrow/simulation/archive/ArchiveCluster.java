@@ -2,10 +2,10 @@ package com.valmere.escrow.simulation.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.LedgerClient;
-import com.valmere.escrow.hub.archive.Archive;
+import com.valmere.escrow.hub.Archive;
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;

@@ -2,9 +2,9 @@ package com.valmere.escrow.simulation.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.hub.archive.Archive;
+import com.valmere.escrow.hub.Archive;
 import com.valmere.escrow.hub.ledger.Ledger;
-import com.valmere.escrow.hub.records.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedHost;

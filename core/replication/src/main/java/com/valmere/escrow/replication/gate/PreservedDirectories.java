@@ -1,0 +1,89 @@
+package com.valmere.escrow.replication.gate;
+
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.io.Directories;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.snapshot.SnapshotStore;
+import com.valmere.escrow.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The histories that a node has left because they had forked from its group's. Each is laid out like a data directory, so
+ * a {@code StoppedReplica} reads it. The replica never deletes one. Blocking and thread-safe.
+ *
+ * <p>An empty file beside each directory says whether it is pending or complete.
+ */
+public final class PreservedDirectories {
+    public static final String DIRECTORY = "preserved";
+
+    private static final String PENDING_SUFFIX = ".pending";
+    private static final String COMPLETE_SUFFIX = ".complete";
+    private static final List<String> SUBDIRECTORIES = List.of(
+            RaftLog.DIRECTORY, SnapshotStore.DIRECTORY, SnapshotStore.QUARANTINE_DIRECTORY, Replica.STATE_DIRECTORY);
+
+    private final Disk dataDirectory;
+    private final Disk parent;
+
+    public PreservedDirectories(Disk dataDirectory) throws IOException {
+        this.dataDirectory = dataDirectory;
+        this.parent = dataDirectory.openDirectory(DIRECTORY);
+    }
+
+    /** Returns the names of the complete directories. A name is the wall time of the move, in milliseconds. */
+    public List<String> listNames() throws IOException {
+        return listNamesWithSuffix(COMPLETE_SUFFIX);
+    }
+
+    public Disk openDirectory(String name) throws IOException {
+        if (!listNames().contains(name)) {
+            throw new IOException("no preserved directory is named " + name + "; the names are " + listNames());
+        }
+        return parent.openDirectory(name);
+    }
+
+    /** Deletes a directory whose commands have been recovered. */
+    public void deleteDirectory(String name) throws IOException {
+        Disk directory = openDirectory(name);
+        // First, so that a crash cannot leave a listed directory without some of its files.
+        parent.delete(name + COMPLETE_SUFFIX);
+        parent.syncDirectory();
+        for (String subdirectory : SUBDIRECTORIES) {
+            Disk files = directory.openDirectory(subdirectory);
+            Directories.deleteFiles(files, _ -> true);
+            // Nothing would list or delete a file that a power loss restores.
+            files.syncDirectory();
+            directory.delete(subdirectory);
+        }
+    }
+
+    /** Moves the log, the snapshot and the state files to a new directory. Nothing may write to them meanwhile. */
+    public void preserveData(long wallTimeMs) throws IOException {
+        long number = wallTimeMs;
+        while (parent.exists(number + COMPLETE_SUFFIX)) {
+            number++;
+        }
+        parent.openFile(number + PENDING_SUFFIX).close();
+        parent.syncDirectory();
+        completePendingMove();
+    }
+
+    /** Finishes a {@link #preserveData} that a crash has interrupted. Call it before the log is opened. */
+    public void completePendingMove() throws IOException {
+        for (String name : listNamesWithSuffix(PENDING_SUFFIX)) {
+            Disk target = parent.openDirectory(name);
+            for (String subdirectory : SUBDIRECTORIES) {
+                Directories.moveFiles(dataDirectory.openDirectory(subdirectory), target.openDirectory(subdirectory));
+            }
+            parent.move(name + PENDING_SUFFIX, parent, name + COMPLETE_SUFFIX);
+            parent.syncDirectory();
+        }
+    }
+
+    private List<String> listNamesWithSuffix(String suffix) throws IOException {
+        return parent.listFiles().stream()
+                .filter(fileName -> fileName.endsWith(suffix))
+                .map(fileName -> fileName.substring(0, fileName.length() - suffix.length()))
+                .toList();
+    }
+}

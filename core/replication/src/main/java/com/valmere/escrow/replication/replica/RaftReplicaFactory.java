@@ -1,0 +1,81 @@
+package com.valmere.escrow.replication.replica;
+
+import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.StateMachine;
+import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.log.RaftLog;
+import com.valmere.escrow.replication.wire.DiskSeal;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Starts a node's one replica. Call it on the node's event loop. */
+public final class RaftReplicaFactory implements Replica.Factory {
+    private final NodeContext context;
+    private final RaftSettings settings;
+
+    public RaftReplicaFactory(NodeContext context, RaftSettings settings) {
+        this.context = context;
+        this.settings = settings;
+    }
+
+    /** Makes an empty data directory a founding member of a new group. A node never does this by itself. */
+    public static void formatDisk(Disk disk, NodeId id) throws IOException {
+        if (DiskSeals.isFormatted(disk)) {
+            throw new IOException("the data directory of " + id + " is already formatted");
+        }
+        trustDisk(disk, id);
+    }
+
+    /**
+     * Lets a stopped node vote with the data directory that it has, even a copy. This is for an operator who moves or
+     * restores a whole group. Commands that were acknowledged after the copy was made may be lost.
+     */
+    public static void trustDisk(Disk disk, NodeId id) throws IOException {
+        sealDisk(disk, id, DiskSeal.Role.ROLE_MEMBER);
+    }
+
+    /**
+     * Like {@link #trustDisk}, and makes the stopped node the source of its group: a peer that has lost its disk refills
+     * from it without waiting for the third node. The role ends once a peer has caught up. This is for an operator whose
+     * group has one disk left. Commands that only the other two disks held are lost.
+     */
+    public static void promoteDisk(Disk disk, NodeId id) throws IOException {
+        try (StoppedReplica replica = new StoppedReplica(disk)) {
+            RaftLog log = replica.getLog();
+            if (log.getLastIndex() == 0) {
+                throw new IOException(
+                        "cannot make " + id + " the source of its group: its data directory has no entry");
+            }
+            // A node whose log was quarantined has only its snapshot's term.
+            log.setTermAndVote(Math.max(log.getTerm(), log.getEntryTerm(log.getLastIndex())), id.replica());
+            log.flush();
+        }
+        sealDisk(disk, id, DiskSeal.Role.ROLE_SOURCE);
+    }
+
+    private static void sealDisk(Disk disk, NodeId id, DiskSeal.Role role) throws IOException {
+        DiskSeals seals = new DiskSeals(disk, id);
+        try (RaftLog log = RaftLog.open(disk, 0)) {
+            // A copied marker file may not be durable, so it is replaced.
+            seals.breakSeal();
+            log.forgetWitnessedNumbers();
+            log.flush();
+            seals.writeSeal(role, log.getRecordNumber());
+        }
+    }
+
+    @Override
+    public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
+        try {
+            RaftReplica<R> replica = new RaftReplica<>(context, settings, stateMachine);
+            replica.start();
+            return replica;
+        } catch (IOException e) {
+            throw new UncheckedIOException(context.id() + " cannot load its data directory", e);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package com.valmere.escrow.hub;
+
+import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.http.Routes;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs the {@link ArchiveService} on an event loop of its own, so that transfers, scans and audits cannot delay a borrow.
+ * Confined to the ledger's event loop.
+ */
+public final class Archive {
+    private final EventLoop ledgerLoop;
+    private final EventLoop archiveLoop;
+    private final ArchiveService service;
+
+    /**
+     * Recovers the archive from the node's disk before it returns.
+     *
+     * @param context has the archive's loop
+     * @param executor runs a task on that loop's thread, while this constructor blocks
+     * @param ownReplica this node's replica of its ledger shard
+     */
+    public Archive(
+            NodeContext context, Executor executor, EventLoop ledgerLoop, LedgerClient ledger, Ledger ownReplica) {
+        this.ledgerLoop = ledgerLoop;
+        this.archiveLoop = context.loop();
+        LedgerBridge bridge = new LedgerBridge(ledgerLoop, archiveLoop, ledger, ownReplica);
+
+        try {
+            this.service = CompletableFuture.supplyAsync(() -> ArchiveService.start(context, bridge), executor)
+                    .join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    public void registerRoutes(Routes routes) {
+        service.registerRoutes((method, pathTemplate, access, queryParameters, handler) -> routes.add(
+                method,
+                pathTemplate,
+                access,
+                queryParameters,
+                request -> Futures.callOnLoop(
+                        archiveLoop,
+                        ledgerLoop,
+                        () -> handler.prepareHandler(request).handleRequest(request))));
+    }
+
+    /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
+    public CompletableFuture<Int2LongMap> getArchivedPositions() {
+        return Futures.callOnLoop(archiveLoop, ledgerLoop, service::getArchivedPositions);
+    }
+}

@@ -1,0 +1,130 @@
+package com.valmere.escrow.hub;
+
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
+import com.valmere.escrow.hub.archive.query.HistoryReader;
+import com.valmere.escrow.hub.archive.query.SkuCache;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
+import com.valmere.escrow.hub.archive.transfer.Scrubber;
+import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
+import com.valmere.escrow.hub.audit.AuditEndpoint;
+import com.valmere.escrow.hub.audit.AuditSession;
+import com.valmere.escrow.hub.audit.AuditWorker;
+import com.valmere.escrow.hub.audit.Pruner;
+import com.valmere.escrow.hub.discrepancy.DiscrepancyEndpoint;
+import com.valmere.escrow.hub.discrepancy.ExcessReturnFinder;
+import com.valmere.escrow.hub.discrepancy.MergedHistoryBarrier;
+import com.valmere.escrow.hub.discrepancy.ReversalScanner;
+import com.valmere.escrow.hub.feed.FeedEndpoint;
+import com.valmere.escrow.hub.feed.FeedReader;
+import com.valmere.escrow.hub.rebuild.RecoveryService;
+import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.Routes;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One hub node's part of the archive: the history of the stores whose home shard is the node's, and the history API
+ * for all stores. Confined to the archive's event loop.
+ */
+final class ArchiveService {
+    private final ArchiveStorage storage;
+    private final HistoryClient client;
+    private final HistoryReader reader;
+    private final FeedReader feedReader;
+    private final FeedEndpoint feedEndpoint;
+    private final AuditWorker auditWorker;
+    private final AuditEndpoint auditEndpoint;
+    private final ExcessReturnFinder excessReturns;
+    private final ReversalScanner reversals;
+    private final DiscrepancyEndpoint discrepancyEndpoint;
+    private final RecoveryService recovery;
+
+    private ArchiveService(NodeContext context, LedgerBridge ledger) throws IOException {
+        storage = new ArchiveStorage(context);
+        SourceDirectory sources = new SourceDirectory();
+        ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger);
+        new Scrubber(context, storage, sources, replicator.getDownloader()).start();
+
+        Rpc<HistoryRequest, HistoryResponse> rpc =
+                new Rpc<>(context, Channel.HISTORY, HistoryRequest.parser(), HistoryResponse.parser());
+        client = new HistoryClient(context, rpc);
+        SkuCache skus = new SkuCache(ledger, context.shardCount());
+        reader = new HistoryReader(context, ledger, storage, sources, client, skus);
+        feedReader = new FeedReader(context.loop(), storage, skus);
+        feedEndpoint = new FeedEndpoint(context, ledger, client);
+        auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
+        auditEndpoint = new AuditEndpoint(context, client, skus);
+        recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus);
+        discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
+        MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
+        excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
+        excessReturns.start();
+        new Pruner(context, ledger, storage).start();
+        reversals = new ReversalScanner(context, storage, client, barrier);
+        reversals.start();
+        rpc.serve(this::handleRequest);
+    }
+
+    /** Recovers the archive from the node's disk before it returns. */
+    static ArchiveService start(NodeContext context, LedgerBridge ledger) {
+        try {
+            return new ArchiveService(context, ledger);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
+        }
+    }
+
+    void registerRoutes(Routes routes) {
+        new HistoryEndpoints(client).registerRoutes(routes);
+        recovery.registerRoutes(routes);
+        feedEndpoint.registerRoutes(routes);
+        auditEndpoint.registerRoutes(routes);
+        discrepancyEndpoint.registerRoutes(routes);
+    }
+
+    CompletableFuture<Int2LongMap> getArchivedPositions() {
+        return client.getArchivedPositions();
+    }
+
+    private CompletableFuture<HistoryResponse> handleRequest(NodeId sender, HistoryRequest request) {
+        HistoryResponse.Builder response = HistoryResponse.newBuilder();
+        CompletableFuture<HistoryResponse.Builder> result = switch (request.getKindCase()) {
+            case READ_OPERATIONS ->
+                reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
+            case READ_FEED -> feedReader.readPart(request.getReadFeed()).thenApply(response::setFeedPart);
+            case GET_POSITIONS ->
+                CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
+            case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
+            case REBUILD_STORE -> recovery.rebuildStore(request).thenApply(response::setRendered);
+            case GET_SALVAGE_STATUS ->
+                recovery.getStatus(request.getGetSalvageStatus()).thenApply(response::setRendered);
+            case SALVAGE_PAGE -> recovery.salvagePage(request).thenApply(response::setRendered);
+            case GET_CLOSED_POSITION ->
+                recovery.getClosedPosition(request.getGetClosedPosition()).thenApply(response::setClosedPosition);
+            case ADD_REVERSALS -> excessReturns.receiveBatch(request.getAddReversals());
+            case DISCARD_INCARNATION ->
+                excessReturns
+                        .discardIncarnation(request.getDiscardIncarnation())
+                        .thenApply(response::setIncarnation);
+            case FLUSH_REVERSALS -> reversals.flushReversals().thenApply(response::addAllReceiverIncarnations);
+            case LIST_EXCESS_RETURNS ->
+                excessReturns
+                        .listExcessReturns(request.getListExcessReturns())
+                        .thenApply(listed ->
+                                response.addAllExcessReturns(listed).setIncarnation(excessReturns.getIncarnation()));
+            case KIND_NOT_SET ->
+                CompletableFuture.failedFuture(new UnavailableException(sender + " sent an unknown request"));
+        };
+        return result.thenApply(HistoryResponse.Builder::build);
+    }
+}

@@ -1,0 +1,118 @@
+package com.valmere.escrow.hub.audit;
+
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.archive.query.SkuCache;
+import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.wire.CompareOptions;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Routes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Starts or polls an audit of all hubs, or the checkpoint that follows one. Confined to the event loop. */
+public final class AuditEndpoint {
+    private static final long POLL_DURATION_MS = 10_000;
+    private static final long RESULT_RETENTION_MS = 60_000;
+    private static final int MAX_JOB_COUNT = 256;
+    private static final int MAX_DELAY_MS = 60_000;
+
+    /** A store answers for the outcomes of this many days, and a rebuilt one learns them from the archive. */
+    public static final int MIN_RETENTION_DAYS = 7;
+
+    public static final int MAX_RETENTION_DAYS = 36_500;
+
+    private record AuditResult(boolean isRunning, List<HubAudit> hubs) {}
+
+    private record CheckpointResult(boolean isRunning, long prunedOperationCount) {}
+
+    private final NodeContext context;
+    private final HistoryClient client;
+    private final SkuCache skus;
+    private final Map<String, CompletableFuture<HttpResponse>> resultById = new HashMap<>();
+
+    public AuditEndpoint(NodeContext context, HistoryClient client, SkuCache skus) {
+        this.context = context;
+        this.client = client;
+        this.skus = skus;
+    }
+
+    public void registerRoutes(Routes routes) {
+        routes.add("PUT", "/v1/audits/{id}", Routes.Access.ADMIN, List.of("delay_ms", "book_gaps"), this::putAudit);
+        routes.add("PUT", "/v1/checkpoints/{id}", Routes.Access.ADMIN, List.of("retention_days"), this::putCheckpoint);
+    }
+
+    private CompletableFuture<HttpResponse> putAudit(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
+        int delayMs = (int) request.getIntegerParameter("delay_ms", 0, MAX_DELAY_MS, 0);
+        CompareOptions options = CompareOptions.newBuilder()
+                .setBooksGaps(request.getIntegerParameter("book_gaps", 0, 1, 0) == 1)
+                .build();
+        return pollJob(
+                "audit " + request.getPathParameter("id"),
+                () -> auditHubs(delayMs, options).thenApply(hubs -> new AuditResult(false, hubs)));
+    }
+
+    private CompletableFuture<HttpResponse> putCheckpoint(HttpRequest request) {
+        QueryParameters.checkEmptyBody(request);
+        String days = Objects.requireNonNullElse(request.getQueryParameter("retention_days"), "");
+        long retentionDays = HttpRequest.parseInteger("retention_days", days, MIN_RETENTION_DAYS, MAX_RETENTION_DAYS);
+        long timeMs = context.loop().getWallTimeMs() - TimeUnit.DAYS.toMillis(retentionDays);
+        return pollJob(
+                "checkpoint " + request.getPathParameter("id"),
+                () -> auditHubs(0, CompareOptions.getDefaultInstance())
+                        .thenCompose(hubs -> {
+                            hubs.forEach(AuditEndpoint::requirePassed);
+                            return new AuditCoordinator(
+                                            context, client, skus, context.id().replica())
+                                    .saveCheckpoint(timeMs);
+                        })
+                        .handle((operationCount, failure) -> {
+                            if (failure != null) {
+                                throw new Problem(
+                                        409,
+                                        "checkpoint_failed",
+                                        "no history was pruned: " + Futures.describeFailure(failure));
+                            }
+                            return new CheckpointResult(false, operationCount);
+                        }));
+    }
+
+    private static void requirePassed(HubAudit audit) {
+        if (audit.error() != null || audit.differenceCount() > 0) {
+            throw new UnavailableException("the audit does not pass at hub " + audit.hub() + ": "
+                    + Objects.requireNonNullElse(audit.error(), audit.differenceCount() + " differences"));
+        }
+    }
+
+    private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
+        return Futures.awaitAll(IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
+                .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs, options)));
+    }
+
+    /** Starts {@code job} unless {@code id} is known, and waits a limited time for its result. */
+    private CompletableFuture<HttpResponse> pollJob(String id, Supplier<CompletableFuture<?>> job) {
+        if (!resultById.containsKey(id) && resultById.size() == MAX_JOB_COUNT) {
+            throw Problem.ofOverload("this node holds " + MAX_JOB_COUNT + " audits for up to a minute");
+        }
+        CompletableFuture<HttpResponse> result = resultById.computeIfAbsent(
+                id,
+                _ -> job.get()
+                        .thenCompose(body -> context.loop().runInBackground(() -> HttpResponse.ofJson(200, body)))
+                        .whenComplete(
+                                (_, _) -> context.loop().schedule(RESULT_RETENTION_MS, () -> resultById.remove(id))));
+        return Futures.awaitOrElse(
+                context.loop(), result, POLL_DURATION_MS, HttpResponse.ofJson(202, new AuditResult(true, List.of())));
+    }
+}

@@ -1,0 +1,244 @@
+package com.valmere.escrow.hub.audit;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.ledger.LedgerView;
+import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.AuditCut;
+import com.valmere.escrow.hub.wire.AuditRequest;
+import com.valmere.escrow.hub.wire.AuditResponse;
+import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.Checkpoint;
+import com.valmere.escrow.hub.wire.CheckpointPart;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.CompareOptions;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.PositionsByStore;
+import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.hub.wire.SumPageRequest;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.UnavailableException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's steps of one audit, which {@code AuditRequest} describes. Confined to the event loop. */
+public final class AuditSession {
+    private static final long CATCH_UP_POLL_INTERVAL_MS = 50;
+    private static final int MAX_CATCH_UP_POLL_COUNT = 100;
+    private static final AuditResponse DONE = AuditResponse.getDefaultInstance();
+
+    /** The parts of the node that a session uses.  */
+    public record Resources(
+            NodeContext context,
+            LedgerClient ledger,
+            LedgerCapture ledgerCapture,
+            ArchiveStorage storage,
+            HistoryClient client) {}
+
+    private final Resources resources;
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final long id;
+    private final Map<AuditRequest.StepCase, CompletableFuture<AuditResponse>> steps =
+            new EnumMap<>(AuditRequest.StepCase.class);
+    private @Nullable LedgerView view;
+    private List<List<ByteString>> pagesByShard = List.of();
+
+    AuditSession(Resources resources, long id) {
+        this.resources = resources;
+        this.context = resources.context();
+        this.loop = context.loop();
+        this.id = id;
+    }
+
+    /** A repeated capture can reopen a session after a restart. It then lacks the steps that the others build on. */
+    boolean canRunStep(AuditRequest request) {
+        return switch (request.getStepCase()) {
+            case SUM ->
+                view != null
+                        && view.getLedgerIndex()
+                                == request.getSum()
+                                        .getLedgerIndexes(context.id().group() - 1);
+            case COMPARE, READ_SUMS, SAVE_CHECKPOINT -> !pagesByShard.isEmpty();
+            case CAPTURE, FIND_POSITIONS_BEFORE_MS, CLOSE, STEP_NOT_SET -> true;
+        };
+    }
+
+    /** Starts a step, or returns the future of the one that was started before. */
+    CompletableFuture<AuditResponse> runStep(AuditRequest request) {
+        if (request.hasReadSums()) {
+            return CompletableFuture.completedFuture(readSums(request.getReadSums()));
+        }
+        return steps.computeIfAbsent(request.getStepCase(), step -> switch (step) {
+            case CAPTURE -> captureCurrentLedger();
+            case SUM -> sumHistory(request.getSum());
+            case COMPARE -> compareLedger(request.getCompare());
+            case FIND_POSITIONS_BEFORE_MS ->
+                Pruner.findPositionsBefore(
+                                context, resources.ledger(), resources.storage(), request.getFindPositionsBeforeMs())
+                        .thenApply(positions -> AuditResponse.newBuilder()
+                                .setPositions(positions)
+                                .build());
+            case SAVE_CHECKPOINT -> saveCheckpoint(request.getSaveCheckpoint());
+            case READ_SUMS, CLOSE, STEP_NOT_SET -> CompletableFuture.completedFuture(DONE);
+        });
+    }
+
+    /** Releases the frozen ledger, once no running step can capture or read it. */
+    void close() {
+        Futures.awaitAll(steps.values().stream()).whenComplete((_, _) -> {
+            if (view != null) {
+                resources.ledgerCapture().closeView(view);
+            }
+        });
+    }
+
+    private CompletableFuture<AuditResponse> captureCurrentLedger() {
+        LedgerQuery anyQuery = LedgerQuery.newBuilder()
+                .setListSessions(Page.getDefaultInstance())
+                .build();
+        return resources
+                .ledger()
+                .query(context.id().group(), anyQuery, false)
+                .thenCompose(result -> captureLedgerAt(result.getLedgerIndex(), MAX_CATCH_UP_POLL_COUNT));
+    }
+
+    private CompletableFuture<AuditResponse> captureLedgerAt(long ledgerIndex, int remainingPollCount) {
+        return resources
+                .ledgerCapture()
+                .captureView()
+                .thenCompose(captured -> acceptCapture(captured, ledgerIndex, remainingPollCount));
+    }
+
+    private CompletableFuture<AuditResponse> acceptCapture(
+            LedgerView captured, long ledgerIndex, int remainingPollCount) {
+        if (captured.getLedgerIndex() >= ledgerIndex) {
+            view = captured;
+            return CompletableFuture.completedFuture(AuditResponse.newBuilder()
+                    .setPositions(Positions.of(captured.getMergedPositions()))
+                    .setLedgerIndex(captured.getLedgerIndex())
+                    .setCheckpointPositions(captured.getCheckpoint().getPositions())
+                    .build());
+        }
+        resources.ledgerCapture().closeView(captured);
+        if (remainingPollCount == 0) {
+            throw new UnavailableException("its ledger replica is still catching up");
+        }
+        return Futures.createTimer(loop, CATCH_UP_POLL_INTERVAL_MS)
+                .thenCompose(_ -> captureLedgerAt(ledgerIndex, remainingPollCount - 1));
+    }
+
+    private CompletableFuture<AuditResponse> sumHistory(AuditCut cut) {
+        return new ArchiveSummer(context, resources.storage(), cut).sumHistory().thenApply(result -> {
+            pagesByShard = result.pagesByShard();
+            return AuditResponse.newBuilder()
+                    .setOperationCount(result.operationCount())
+                    .build();
+        });
+    }
+
+    private AuditResponse readSums(SumPageRequest request) {
+        List<ByteString> pages = pagesByShard.get(request.getShard() - 1);
+        int index = request.getPageIndex();
+        return index < pages.size()
+                ? AuditResponse.newBuilder().setSumPage(pages.get(index)).build()
+                : DONE;
+    }
+
+    private CompletableFuture<AuditResponse> compareLedger(CompareOptions options) {
+        LedgerView ledger = getView();
+        return collectSums()
+                .thenCompose(sums -> loop.runInBackground(() -> new LedgerComparison(ledger, sums)))
+                .thenCompose(comparison -> bookGaps(
+                                options.getBooksGaps() ? comparison.createBooking() : BookGaps.getDefaultInstance())
+                        .thenApply(_ -> AuditResponse.newBuilder()
+                                .setShardAudit(comparison.getResult())
+                                .build()));
+    }
+
+    private CompletableFuture<AuditResponse> bookGaps(BookGaps booking) {
+        return booking.getFirstIndex() == booking.getEndIndex()
+                ? CompletableFuture.completedFuture(DONE)
+                : submitCommand(LedgerCommand.newBuilder().setBookGaps(booking));
+    }
+
+    private CompletableFuture<AuditResponse> saveCheckpoint(PositionsByStore positions) {
+        Checkpoint commit = Checkpoint.newBuilder()
+                .setNumber(getView().getCheckpoint().getNumber() + 1)
+                .setPositions(positions)
+                .build();
+        return collectSums()
+                .thenCompose(sums -> loop.runInBackground(() -> sums.createPages().stream()
+                        .filter(page -> page.getKind() != SumPage.Kind.KIND_LATER_ISSUE)
+                        .map(SumPage::toByteString)
+                        .toList()))
+                .thenCompose(pages -> submitParts(pages, 0, commit));
+    }
+
+    private CompletableFuture<AuditResponse> submitParts(List<ByteString> pages, int index, Checkpoint commit) {
+        CheckpointPart.Builder part =
+                CheckpointPart.newBuilder().setAttemptId(id).setIndex(index);
+        if (index == pages.size()) {
+            return submitCommand(LedgerCommand.newBuilder().setAddCheckpointPart(part.setCommit(commit)));
+        }
+        return submitCommand(LedgerCommand.newBuilder().setAddCheckpointPart(part.setSumPage(pages.get(index))))
+                .thenCompose(_ -> submitParts(pages, index + 1, commit));
+    }
+
+    private CompletableFuture<AuditResponse> submitCommand(LedgerCommand.Builder command) {
+        return resources.ledger().submit(context.id().group(), command.build()).thenApply(result -> {
+            if (result.getStatus() != CommandResult.Status.STATUS_OK) {
+                throw new UnavailableException(result.getDetail());
+            }
+            return DONE;
+        });
+    }
+
+    /** Returns the sums of this shard's keys: the checkpoint's, plus those from every node of the hub. */
+    private CompletableFuture<HistorySums> collectSums() {
+        return addPages(new HistorySums(), getView().getCheckpoint().getSumPagesList())
+                .thenCompose(sums -> fetchSums(sums, 1, 0));
+    }
+
+    private CompletableFuture<HistorySums> fetchSums(HistorySums sums, int sourceShard, int pageIndex) {
+        if (sourceShard > context.shardCount()) {
+            return CompletableFuture.completedFuture(sums);
+        }
+        AuditRequest request = AuditRequest.newBuilder()
+                .setId(id)
+                .setReadSums(SumPageRequest.newBuilder()
+                        .setShard(context.id().group())
+                        .setPageIndex(pageIndex))
+                .build();
+        return resources
+                .client()
+                .runAuditStep(NodeId.ofHub(context.id().replica(), sourceShard), request)
+                .thenCompose(response -> response.getSumPage().isEmpty()
+                        ? fetchSums(sums, sourceShard + 1, 0)
+                        : addPages(sums, List.of(response.getSumPage()))
+                                .thenCompose(_ -> fetchSums(sums, sourceShard, pageIndex + 1)));
+    }
+
+    private CompletableFuture<HistorySums> addPages(HistorySums sums, List<ByteString> pages) {
+        return loop.runInBackground(() -> {
+            for (ByteString page : pages) {
+                sums.addPage(SumPage.parseFrom(page));
+            }
+            return sums;
+        });
+    }
+
+    private LedgerView getView() {
+        return Objects.requireNonNull(view, "the capture step comes first");
+    }
+}

@@ -1,0 +1,136 @@
+package com.valmere.escrow.hub.audit;
+
+import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.hub.wire.SumPage.Kind;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operations did to each key, by the rules of the public API. It shares no code with the reports that feed the
+ * ledger, so that the two check each other. Not thread-safe.
+ */
+public final class HistorySums {
+    private static final List<Kind> KINDS =
+            List.of(Kind.KIND_SOLD, Kind.KIND_CHANGE, Kind.KIND_ISSUE, Kind.KIND_LATER_ISSUE);
+    private static final int PAGE_ROW_COUNT = 65_536;
+
+    private final Long2LongOpenHashMap sold = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap changes = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap issues = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap laterIssues = new Long2LongOpenHashMap();
+
+    /** Adds the effect of {@code recorded} on the keys for which {@code isWithinCut} is true. */
+    public void addOperation(RecordedOperation recorded, LongPredicate isWithinCut) {
+        switch (recorded.request().operation()) {
+            case Operation.Sale sale -> {
+                addSale(sale, 1, isWithinCut);
+                addLines(changes, recorded.foundLines(), 1, isWithinCut);
+            }
+            case Operation.VoidSale _ -> addSale(recorded.voidedSale(), -1, isWithinCut);
+            case Operation.Return saleReturn -> {
+                addLines(changes, saleReturn.lines(), saleReturn.restock() ? 1 : 0, isWithinCut);
+                add(
+                        changes,
+                        saleReturn.accountKey(),
+                        saleReturn.restorePoints() - saleReturn.reversePoints(),
+                        isWithinCut);
+                if (saleReturn.giftCard() != null) {
+                    add(
+                            changes,
+                            saleReturn.giftCard().key(),
+                            saleReturn.giftCard().amount(),
+                            isWithinCut);
+                }
+            }
+            case Operation.Delivery delivery -> addLines(changes, delivery.lines(), 1, isWithinCut);
+            case Operation.WriteOff writeOff -> addLines(changes, writeOff.lines(), -1, isWithinCut);
+            // The shard records the effect of a count as an adjustment.
+            case Operation.Count _ -> {}
+            case Operation.GiftCardIssue(Operation.GiftCardAmount card) ->
+                (isWithinCut.test(card.key()) ? issues : laterIssues).addTo(card.key(), card.amount());
+            case Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
+        }
+    }
+
+    public Long2LongOpenHashMap getSums(Kind kind) {
+        return switch (kind) {
+            case KIND_SOLD -> sold;
+            case KIND_CHANGE -> changes;
+            case KIND_ISSUE -> issues;
+            case KIND_LATER_ISSUE -> laterIssues;
+            case UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of sum");
+        };
+    }
+
+    void addPage(SumPage page) {
+        Long2LongOpenHashMap sums = getSums(page.getKind());
+        for (int row = 0; row < page.getKeysCount(); row++) {
+            addExact(sums, page.getKeys(row), page.getValues(row));
+        }
+    }
+
+    /** Adds each sum to the element of {@code sumsByShard} that belongs to its key's shard. */
+    public void addToShards(List<HistorySums> sumsByShard) {
+        for (Kind kind : KINDS) {
+            for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(getSums(kind))) {
+                HistorySums target = sumsByShard.get(Keys.getShard(entry.getLongKey(), sumsByShard.size()) - 1);
+                addExact(target.getSums(kind), entry.getLongKey(), entry.getLongValue());
+            }
+        }
+    }
+
+    List<SumPage> createPages() {
+        List<SumPage> pages = new ArrayList<>();
+        for (Kind kind : KINDS) {
+            Long2LongOpenHashMap sums = getSums(kind);
+            long[] keys = sums.keySet().toLongArray();
+            // Sorted, because rows in hash order would make the receiver's hash table degenerate while it grows.
+            Arrays.sort(keys);
+            for (int start = 0; start < keys.length; start += PAGE_ROW_COUNT) {
+                SumPage.Builder page = SumPage.newBuilder().setKind(kind);
+                Arrays.stream(keys, start, Math.min(start + PAGE_ROW_COUNT, keys.length))
+                        .forEach(key -> page.addKeys(key).addValues(sums.get(key)));
+                pages.add(page.build());
+            }
+        }
+        return pages;
+    }
+
+    private void addSale(Operation.@Nullable Sale sale, int sign, LongPredicate isWithinCut) {
+        if (sale == null) {
+            return;
+        }
+        addLines(sold, sale.lines(), sign, isWithinCut);
+        add(changes, sale.accountKey(), sign * (sale.earnPoints() - sale.redeemPoints()), isWithinCut);
+        if (sale.giftCard() != null) {
+            add(changes, sale.giftCard().key(), -sign * sale.giftCard().amount(), isWithinCut);
+        }
+    }
+
+    private static void addLines(Long2LongOpenHashMap sums, List<Line> lines, int sign, LongPredicate isWithinCut) {
+        for (Line line : lines) {
+            add(sums, line.itemKey(), sign * line.quantity(), isWithinCut);
+        }
+    }
+
+    private static void add(Long2LongOpenHashMap sums, long key, long quantity, LongPredicate isWithinCut) {
+        if (quantity != 0 && isWithinCut.test(key)) {
+            addExact(sums, key, quantity);
+        }
+    }
+
+    private static void addExact(Long2LongOpenHashMap sums, long key, long quantity) {
+        long previous = sums.addTo(key, quantity);
+        var _ = Math.addExact(previous, quantity);
+    }
+}

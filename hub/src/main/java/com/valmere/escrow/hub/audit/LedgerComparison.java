@@ -1,0 +1,162 @@
+package com.valmere.escrow.hub.audit;
+
+import com.valmere.escrow.hub.ledger.LedgerView;
+import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.ShardAudit;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.hub.wire.SumPage.Kind;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.SliceDigest;
+import com.valmere.escrow.protocol.wire.StoreSeed;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.List;
+
+/** Compares one shard's frozen ledger with the sums of the history that it has merged. Runs on any thread. */
+final class LedgerComparison {
+    private static final int MAX_LISTED_DIFFERENCE_COUNT = 50;
+
+    private final ShardAudit.Builder audit = ShardAudit.newBuilder();
+    private final Long2LongMap sold;
+    private final Long2LongMap changes;
+    private final Long2LongMap issues;
+    private final Long2LongMap laterIssues;
+
+    private final HistorySums unexplainedSums = new HistorySums();
+    private final RebuildsImage rebuilds;
+
+    /** Compares at once, and consumes {@code sums}. */
+    LedgerComparison(LedgerView ledger, HistorySums sums) {
+        rebuilds = ledger.getRebuilds();
+        sold = sums.getSums(Kind.KIND_SOLD);
+        changes = sums.getSums(Kind.KIND_CHANGE);
+        issues = sums.getSums(Kind.KIND_ISSUE);
+        laterIssues = sums.getSums(Kind.KIND_LATER_ISSUE);
+        addBookedSums(sums);
+        ledger.forEach(this::compareKey);
+        ledger.forEachItemStock(this::compareStock);
+        reportKeysMissingFromLedger();
+        listUnbookedRebuilds().forEach(rebuild -> audit.addUnbookedStores(rebuild.getStore()));
+        for (SliceDigest digest : ledger.computeSliceDigests()) {
+            audit.addSlicesBuilder()
+                    .setStore(digest.store())
+                    .setPosition(digest.position())
+                    .setAppliedDirective(digest.appliedDirective())
+                    .setDigest(digest.digest());
+        }
+    }
+
+    ShardAudit getResult() {
+        return audit.build();
+    }
+
+    /** Returns the command that attributes the differences to the gaps of rebuilt stores, as far as those can cause any. */
+    BookGaps createBooking() {
+        boolean hasLostOperations = listUnbookedRebuilds().stream().anyMatch(LedgerComparison::hasLostOperations);
+        return BookGaps.newBuilder()
+                .setFirstIndex(rebuilds.getBookedCount())
+                .setEndIndex(rebuilds.getRebuildsCount())
+                .addAllSums(unexplainedSums.createPages().stream()
+                        .filter(page -> hasLostOperations || page.getKind() == Kind.KIND_LATER_ISSUE)
+                        .toList())
+                .build();
+    }
+
+    private List<StoreRebuild> listUnbookedRebuilds() {
+        return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount()).stream()
+                .filter(rebuild -> rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
+                        || hasLostOperations(rebuild))
+                .toList();
+    }
+
+    /** Returns whether the shard may have merged operations that the history lacks: later ones, or another branch's. */
+    private static boolean hasLostOperations(StoreRebuild rebuild) {
+        return rebuild.getReportedPosition() > rebuild.getSeed().getArchivedPosition()
+                || rebuild.getHasOtherBranch()
+                || rebuild.getCorrectedPosition() > 0;
+    }
+
+    private void addBookedSums(HistorySums sums) {
+        for (SumPage page : rebuilds.getBookedSumsList()) {
+            if (page.getKind() != Kind.KIND_LATER_ISSUE) {
+                sums.addPage(page);
+                continue;
+            }
+            // The card may have been another store's, whose issue was merely late.
+            for (int row = 0; row < page.getKeysCount(); row++) {
+                if (!hasIssue(page.getKeys(row))) {
+                    laterIssues.put(page.getKeys(row), page.getValues(row));
+                }
+            }
+        }
+    }
+
+    private boolean hasIssue(long giftCardKey) {
+        return issues.containsKey(giftCardKey) || laterIssues.containsKey(giftCardKey);
+    }
+
+    private void compareKey(long key, long balance, long hubCredits, long ledgerSold, boolean isParked) {
+        boolean isIssuePending = Keys.isGiftCard(key) && !isParked && !hasIssue(key);
+        long historySold = sold.get(key);
+        long laterIssue = issues.containsKey(key) ? 0 : laterIssues.get(key);
+        long historyBalance = hubCredits + removeBalanceChange(key) + laterIssue;
+        if (isIssuePending) {
+            audit.setPendingGiftCardCount(audit.getPendingGiftCardCount() + 1);
+            unexplainedSums.getSums(Kind.KIND_LATER_ISSUE).put(key, balance - historyBalance);
+            return;
+        }
+        countKey(key);
+        if (balance == historyBalance && ledgerSold == historySold) {
+            return;
+        }
+        addDifference(
+                balance != historyBalance
+                        ? createDifference(key, historyBalance).setLedgerValue(balance)
+                        : createDifference(key, historySold).setIsSold(true).setLedgerValue(ledgerSold));
+        unexplainedSums.getSums(Kind.KIND_SOLD).put(key, ledgerSold - historySold);
+        unexplainedSums.getSums(Kind.KIND_CHANGE).put(key, balance - historyBalance + ledgerSold - historySold);
+    }
+
+    private void compareStock(long key, long balance, long unlocated, long recordedStock) {
+        if (unlocated != balance - recordedStock) {
+            addDifference(createDifference(key, balance - recordedStock)
+                    .setIsUnlocated(true)
+                    .setLedgerValue(unlocated));
+        }
+    }
+
+    private void reportKeysMissingFromLedger() {
+        LongSortedSet keys = new LongAVLTreeSet(sold.keySet());
+        keys.addAll(changes.keySet());
+        keys.addAll(issues.keySet());
+        keys.forEach(key -> addDifference(createDifference(key, removeBalanceChange(key))));
+    }
+
+    private long removeBalanceChange(long key) {
+        return issues.remove(key) + changes.remove(key) - sold.remove(key);
+    }
+
+    private void countKey(long key) {
+        if (Keys.isItem(key)) {
+            audit.setItemCount(audit.getItemCount() + 1);
+        } else if (Keys.isAccount(key)) {
+            audit.setAccountCount(audit.getAccountCount() + 1);
+        } else {
+            audit.setGiftCardCount(audit.getGiftCardCount() + 1);
+        }
+    }
+
+    private static ShardAudit.Difference.Builder createDifference(long key, long historyValue) {
+        return ShardAudit.Difference.newBuilder().setKey(key).setHistoryValue(historyValue);
+    }
+
+    private void addDifference(ShardAudit.Difference.Builder difference) {
+        audit.setDifferenceCount(audit.getDifferenceCount() + 1);
+        if (audit.getDifferencesCount() < MAX_LISTED_DIFFERENCE_COUNT) {
+            audit.addDifferences(difference);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package com.valmere.escrow.hub.audit;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.PositionsByStore;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Deletes the history that the audit checkpoint of every shard covers. Confined to the event loop. */
+public final class Pruner {
+    private static final long POLL_INTERVAL_MS = 10_000;
+    private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
+
+    private final NodeContext context;
+    private final LedgerClient ledger;
+    private final ArchiveStorage storage;
+
+    public Pruner(NodeContext context, LedgerClient ledger, ArchiveStorage storage) {
+        this.context = context;
+        this.ledger = ledger;
+        this.storage = storage;
+    }
+
+    public void start() {
+        context.loop().execute(() -> Futures.repeatThrottled(context.loop(), POLL_INTERVAL_MS, this::pruneStores));
+    }
+
+    /** Returns, for each of this node's stores, the end of its leading blocks that are older than {@code timeMs}. */
+    static CompletableFuture<PositionsByStore> findPositionsBefore(
+            NodeContext context, LedgerClient ledger, ArchiveStorage storage, long timeMs) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
+                .build();
+        return ledger.query(context.id().group(), query, false).thenCompose(result -> {
+            Int2LongMap startTimeMsByStore = new Int2LongOpenHashMap();
+            result.getSessionsList()
+                    .forEach(session -> startTimeMsByStore.put(session.getStore(), session.getFirstConnectedAtMs()));
+            return findPositionsBefore(context, storage, startTimeMsByStore, timeMs);
+        });
+    }
+
+    private static CompletableFuture<PositionsByStore> findPositionsBefore(
+            NodeContext context, ArchiveStorage storage, Int2LongMap startTimeMsByStore, long timeMs) {
+        int[] stores = storage.getStores();
+        List<List<Extent>> histories = Arrays.stream(stores)
+                .mapToObj(store -> storage.getExtents(store, 0, Long.MAX_VALUE))
+                .toList();
+        long nowMs = context.loop().getWallTimeMs();
+        return context.loop().runInBackground(() -> {
+            long[] positions = new long[stores.length == 0 ? 0 : stores[stores.length - 1] + 1];
+            for (int i = 0; i < stores.length; i++) {
+                positions[stores[i]] =
+                        findPositionBefore(storage, histories.get(i), startTimeMsByStore.get(stores[i]), timeMs, nowMs);
+            }
+            return Positions.of(positions);
+        });
+    }
+
+    /**
+     * A time that goes backward, precedes the store's first connection at {@code startTimeMs}, or lies in the hub's future,
+     * comes from a wrong clock. Its block has an unknown age, and counts as old only if a later block with a valid
+     * time does.
+     */
+    private static long findPositionBefore(
+            ArchiveStorage storage, List<Extent> extents, long startTimeMs, long timeMs, long nowMs)
+            throws IOException {
+        long position = 0;
+        long latestTimeMs = startTimeMs <= nowMs + MAX_CLOCK_ERROR_MS ? startTimeMs : 0;
+        boolean isTimeValid = true;
+        for (Extent extent : extents) {
+            BlockHeader header = storage.readHeader(extent);
+            if (header.getOperationCount() > 0 || header.getIsPruned()) {
+                for (long recordedAtMs : List.of(header.getFirstTimeMs(), header.getLastTimeMs())) {
+                    isTimeValid = recordedAtMs >= latestTimeMs - MAX_CLOCK_ERROR_MS
+                            && recordedAtMs <= nowMs + MAX_CLOCK_ERROR_MS;
+                    latestTimeMs = isTimeValid ? Math.max(latestTimeMs, recordedAtMs) : latestTimeMs;
+                }
+            }
+            if (latestTimeMs >= timeMs) {
+                break;
+            }
+            position = isTimeValid ? extent.lastPosition() : position;
+        }
+        return position;
+    }
+
+    /** A stale replica has an older checkpoint, which only delays the deletion. */
+    private CompletableFuture<Boolean> pruneStores() {
+        LedgerQuery query = LedgerQuery.newBuilder().setGetCheckpoint(true).build();
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(shard -> ledger.query(shard, query, true)))
+                .thenCompose(results -> {
+                    List<PositionsByStore> checkpoints =
+                            results.stream().map(QueryResult::getCheckpoint).toList();
+                    return Futures.awaitAll(Arrays.stream(storage.getStores())
+                            .mapToObj(store -> storage.pruneHistory(store, Positions.getLowest(checkpoints, store))));
+                })
+                .thenApply(_ -> false);
+    }
+}

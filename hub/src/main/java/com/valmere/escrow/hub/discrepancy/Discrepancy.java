@@ -1,0 +1,198 @@
+package com.valmere.escrow.hub.discrepancy;
+
+import com.valmere.escrow.hub.wire.BalanceView;
+import com.valmere.escrow.hub.wire.BlockedItemSales;
+import com.valmere.escrow.hub.wire.DuplicateIntent;
+import com.valmere.escrow.hub.wire.ExcessReturn;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.hub.wire.RebuildsImage;
+import com.valmere.escrow.hub.wire.Reversal;
+import com.valmere.escrow.hub.wire.StoreDivergence;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.protocol.wire.StoreSeed;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** The elements of {@code GET /v1/discrepancies}. */
+sealed interface Discrepancy {
+    static Discrepancy ofLedgerRecord(LedgerDiscrepancy record) {
+        int store = record.getStore();
+        String recordedAt = Instant.ofEpochMilli(record.getRecordedAtMs()).toString();
+        if (record.hasBlockedItemSales()) {
+            BlockedItemSales sales = record.getBlockedItemSales();
+            return new BlockedItemSold(
+                    "blocked_item_sold",
+                    store,
+                    sales.getSku(),
+                    sales.getQuantity(),
+                    sales.getAfterPosition(),
+                    sales.getLastPosition(),
+                    recordedAt);
+        }
+        DuplicateIntent signup = record.getDuplicateIntent();
+        return new DuplicateSignup(
+                "duplicate_signup",
+                Keys.formatAccount(signup.getKey()),
+                List.of(store, signup.getOtherStore()),
+                recordedAt);
+    }
+
+    /** What a store that was cut off sold of a blocked item, in this range of positions. */
+    record BlockedItemSold(
+            String kind, int store, String sku, long quantity, long afterPosition, long lastPosition, String recordedAt)
+            implements Discrepancy {}
+
+    /** Of {@code stores}, the first signed the account up before a restore of the hubs, and the second after it. */
+    record DuplicateSignup(String kind, String account, List<Integer> stores, String recordedAt)
+            implements Discrepancy {}
+
+    record ParkedPoints(String kind, String account, long points) implements Discrepancy {
+        static ParkedPoints of(BalanceView balance) {
+            return new ParkedPoints("parked_points", Keys.formatAccount(balance.getKey()), balance.getBalance());
+        }
+    }
+
+    record UnlistedReturns(String kind, int store) implements Discrepancy {}
+
+    record Original(int store, String till, long sequence) {}
+
+    record ReversingOperation(int store, String till, long sequence, String type) {}
+
+    record ExcessLine(String sku, long quantity) {}
+
+    /** The quantities are what the {@code reversals} undid beyond the original. */
+    record Excess(
+            String kind,
+            Original original,
+            boolean isOriginalFound,
+            List<ExcessLine> lines,
+            long points,
+            long restoredPoints,
+            long giftCardAmount,
+            List<ReversingOperation> reversals)
+            implements Discrepancy {
+        static Discrepancy of(ExcessReturn excess, LongFunction<String> skuOfKey) {
+            if (excess.getIncompleteStore() > 0) {
+                return new UnlistedReturns("unlisted_returns", excess.getIncompleteStore());
+            }
+            Reversal first = excess.getReversals(0);
+            return new Excess(
+                    "excess_return",
+                    new Original(first.getOriginalStore(), first.getOriginalTill(), first.getOriginalSequence()),
+                    excess.getIsOriginalFound(),
+                    IntStream.range(0, excess.getItemKeysCount())
+                            .mapToObj(
+                                    i -> new ExcessLine(skuOfKey.apply(excess.getItemKeys(i)), excess.getQuantities(i)))
+                            .toList(),
+                    excess.getPoints(),
+                    excess.getRestoredPoints(),
+                    excess.getGiftCardAmount(),
+                    excess.getReversalsList().stream()
+                            .map(Excess::describeReversal)
+                            .toList());
+        }
+
+        private static ReversingOperation describeReversal(Reversal reversal) {
+            OperationType type = reversal.getIsVoid() ? OperationType.VOID : OperationType.RETURN;
+            return new ReversingOperation(
+                    reversal.getStore(), reversal.getTill(), reversal.getSequence(), type.getApiName());
+        }
+    }
+
+    /** What an old copy of a store recorded in this range of positions, since it was restored, is not in the ledger. */
+    record UnmergedOperations(String kind, int store, long afterPosition, long lastPosition, String recordedAt)
+            implements Discrepancy {
+        /** Combines the records that the shards have of each range. */
+        static List<UnmergedOperations> listRanges(List<RebuildsImage> shards) {
+            Map<List<Long>, UnmergedOperations> ranges = new LinkedHashMap<>();
+            shards.stream()
+                    .flatMap(shard -> shard.getDivergencesList().stream())
+                    .filter(divergence -> !divergence.getIsSalvaged())
+                    .map(UnmergedOperations::of)
+                    .forEach(range -> ranges.merge(
+                            List.of((long) range.store, range.afterPosition),
+                            range,
+                            BinaryOperator.maxBy(Comparator.comparingLong(UnmergedOperations::lastPosition))));
+            return List.copyOf(ranges.values());
+        }
+
+        private static UnmergedOperations of(StoreDivergence divergence) {
+            return new UnmergedOperations(
+                    "unmerged_operations",
+                    divergence.getStore(),
+                    divergence.getRange().getAfterPosition(),
+                    divergence.getRange().getLastPosition(),
+                    Instant.ofEpochMilli(divergence.getRecordedAtMs()).toString());
+        }
+    }
+
+    /**
+     * A rebuilt store's history ends at {@code archivedPosition} and continues after {@code restartPosition}.
+     *
+     * @param mergedPosition the highest position that a shard had merged; up to it, balances include lost operations
+     * @param isBooked whether every shard has recorded the effect of those operations, so that an audit can pass
+     */
+    record HistoryGap(
+            String kind,
+            int store,
+            long archivedPosition,
+            long mergedPosition,
+            long restartPosition,
+            boolean isBooked,
+            String recordedAt)
+            implements Discrepancy {
+        /** Combines the records that the shards have of each gap. */
+        static List<HistoryGap> listGaps(List<RebuildsImage> shards) {
+            Map<List<Long>, HistoryGap> gaps = new LinkedHashMap<>();
+            for (RebuildsImage shard : shards) {
+                for (int index = 0; index < shard.getRebuildsCount(); index++) {
+                    if (!hasGap(shard.getRebuilds(index))) {
+                        continue;
+                    }
+                    HistoryGap gap = of(shard.getRebuilds(index), index < shard.getBookedCount());
+                    gaps.merge(List.of((long) gap.store, gap.archivedPosition), gap, HistoryGap::combineWith);
+                }
+            }
+            return List.copyOf(gaps.values());
+        }
+
+        /** A store that kept its disks has a gap only if the shard has merged events that no surviving log holds. */
+        private static boolean hasGap(StoreRebuild rebuild) {
+            return rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
+                    || (rebuild.getHasOtherBranch() && rebuild.getCorrectedPosition() == 0)
+                    || rebuild.getReportedPosition()
+                            > Math.max(rebuild.getSeed().getArchivedPosition(), rebuild.getCorrectedPosition());
+        }
+
+        private static HistoryGap of(StoreRebuild rebuild, boolean isBooked) {
+            long archivedPosition = rebuild.getSeed().getArchivedPosition();
+            return new HistoryGap(
+                    "history_gap",
+                    rebuild.getStore(),
+                    archivedPosition,
+                    Math.max(archivedPosition, rebuild.getReportedPosition()),
+                    rebuild.getSeed().getPosition(),
+                    isBooked,
+                    Instant.ofEpochMilli(rebuild.getRecordedAtMs()).toString());
+        }
+
+        private HistoryGap combineWith(HistoryGap other) {
+            return new HistoryGap(
+                    kind,
+                    store,
+                    archivedPosition,
+                    Math.max(mergedPosition, other.mergedPosition),
+                    Math.max(restartPosition, other.restartPosition),
+                    isBooked && other.isBooked,
+                    recordedAt);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package com.valmere.escrow.hub.discrepancy;
+
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.wire.FinderCheckpoint;
+import com.valmere.escrow.hub.wire.Reversal;
+import com.valmere.escrow.hub.wire.Reversals;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The reversals of this node's sales, on disk, in one file for each {@link Page}. The archive maps a sale's identity to
+ * its position, so a lookup reads one small file, however long the history is.
+ *
+ * <p>Files are append-only. A read verifies the prefix that the index knows against its checksum, and ignores the rest,
+ * so writes that follow a checkpoint leave it valid. Blocking, for one thread at a time.
+ */
+final class ReversalIndex {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReversalIndex.class);
+    /** About one block of the archive. At 0.5% returns, a page has 160 reversals. */
+    private static final int POSITIONS_PER_PAGE = 1 << 15;
+    /** Bounds the memory of a lookup. It admits several reversals of every sale of a page. */
+    private static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
+
+    /** A range of positions in the history of {@code store}. */
+    record Page(int store, long number) {
+        static Page ofPosition(int store, long position) {
+            return new Page(store, position / POSITIONS_PER_PAGE);
+        }
+
+        String getFileName() {
+            return store + "-" + number + ".reversals";
+        }
+    }
+
+    private record Fingerprint(int sizeBytes, int checksum) {
+        static Fingerprint of(ByteString content) {
+            return new Fingerprint(content.size(), computeChecksum(content));
+        }
+    }
+
+    private final Disk directory;
+    private final NavigableMap<Page, Fingerprint> fingerprintByPage =
+            new TreeMap<>(Comparator.comparingInt(Page::store).thenComparingLong(Page::number));
+    private final Set<Page> unsyncedPages = new LinkedHashSet<>();
+    private boolean hasDeletedOldFiles;
+    private boolean isCorrupt;
+
+    ReversalIndex(Disk directory, FinderCheckpoint checkpoint) {
+        this.directory = directory;
+        checkpoint
+                .getPagesList()
+                .forEach(page -> fingerprintByPage.put(
+                        new Page(page.getStore(), page.getNumber()),
+                        new Fingerprint(page.getSizeBytes(), page.getChecksum())));
+    }
+
+    /** Makes the files durable, and adds their fingerprints to {@code checkpoint}. */
+    void saveTo(FinderCheckpoint.Builder checkpoint) throws IOException {
+        for (Page page : unsyncedPages) {
+            try (DiskFile file = directory.openFile(page.getFileName())) {
+                file.sync();
+            }
+        }
+        directory.syncDirectory();
+        unsyncedPages.clear();
+        fingerprintByPage.forEach((page, fingerprint) -> checkpoint.addPages(FinderCheckpoint.IndexPage.newBuilder()
+                .setStore(page.store())
+                .setNumber(page.number())
+                .setSizeBytes(fingerprint.sizeBytes())
+                .setChecksum(fingerprint.checksum())));
+    }
+
+    /** Returns whether a read has found a file lost or changed. The index must then be replaced. */
+    boolean isCorrupt() {
+        return isCorrupt;
+    }
+
+    List<Reversal> readPage(Page page) throws IOException {
+        Fingerprint expected = fingerprintByPage.get(page);
+        if (expected == null) {
+            return List.of();
+        }
+        try (DiskFile file = directory.openFile(page.getFileName())) {
+            return readVerified(file, page, expected);
+        }
+    }
+
+    /**
+     * {@code reversals} must start with those that the page has, so that a failed write leaves them intact. Returns
+     * false, and writes nothing, if they exceed {@link #MAX_PAGE_SIZE_BYTES}.
+     */
+    boolean tryWritePage(Page page, List<Reversal> reversals) throws IOException {
+        Reversals message = Reversals.newBuilder().addAllReversals(reversals).build();
+        if (message.getSerializedSize() > MAX_PAGE_SIZE_BYTES) {
+            return false;
+        }
+        deleteOldFilesOnce();
+        ByteString content = message.toByteString();
+        int offset = fingerprintByPage
+                .getOrDefault(page, Fingerprint.of(ByteString.EMPTY))
+                .sizeBytes();
+        try (DiskFile file = directory.openFile(page.getFileName())) {
+            file.write(offset, content.substring(offset).asReadOnlyByteBuffer());
+        }
+        fingerprintByPage.put(page, Fingerprint.of(content));
+        unsyncedPages.add(page);
+        return true;
+    }
+
+    /** Deletes the pages of {@code store} that have no position above {@code lastPosition}. */
+    void deletePagesThrough(int store, long lastPosition) throws IOException {
+        Map<Page, Fingerprint> pages =
+                fingerprintByPage.subMap(Page.ofPosition(store, 0), Page.ofPosition(store, lastPosition + 1));
+        for (Page page : List.copyOf(pages.keySet())) {
+            directory.delete(page.getFileName());
+            pages.remove(page);
+            unsyncedPages.remove(page);
+        }
+    }
+
+    private List<Reversal> readVerified(DiskFile file, Page page, Fingerprint expected) throws IOException {
+        try {
+            ByteString content = ByteString.copyFrom(DiskFiles.readPrefix(file, expected.sizeBytes()));
+            if (!Fingerprint.of(content).equals(expected)) {
+                throw new IOException("the content has " + Fingerprint.of(content) + ", expected " + expected);
+            }
+            return Reversals.parseFrom(content).getReversalsList();
+        } catch (IOException e) {
+            LOGGER.warn("The reversal index will be rebuilt, because of {}: {}", page.getFileName(), e.getMessage());
+            isCorrupt = true;
+            throw e;
+        }
+    }
+
+    private void deleteOldFilesOnce() throws IOException {
+        if (!hasDeletedOldFiles) {
+            Set<String> unknownFiles = new LinkedHashSet<>(directory.listFiles());
+            fingerprintByPage.keySet().forEach(page -> unknownFiles.remove(page.getFileName()));
+            for (String name : unknownFiles) {
+                directory.delete(name);
+            }
+            hasDeletedOldFiles = true;
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package com.valmere.escrow.hub.feed;
+
+import com.google.protobuf.UnsafeByteOperations;
+import com.valmere.escrow.hub.archive.TaskQueue;
+import com.valmere.escrow.hub.archive.query.OperationScanner;
+import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
+import com.valmere.escrow.hub.archive.query.SkuCache;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.wire.FeedPart;
+import com.valmere.escrow.hub.wire.FeedQuery;
+import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.json.OperationWriter;
+import com.valmere.escrow.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Reads this node's part of a feed page: the archived operations that follow a consumer's positions. Confined to the
+ * event loop; it decodes and renders in the background.
+ */
+public final class FeedReader {
+    private static final int MAX_CONCURRENT_READ_COUNT = 4;
+    private static final int MAX_WAITING_READ_COUNT = 128;
+
+    private record Backlog(int store, long afterPosition, long lastPosition, List<Extent> extents) {}
+
+    private sealed interface Entry {}
+
+    private record OperationEntry(int store, RecordedOperation recorded) implements Entry {}
+
+    private record PrunedEntry(int store, long afterPosition, long lastPosition) implements Entry {}
+
+    private final EventLoop loop;
+    private final ArchiveStorage storage;
+    private final SkuCache skus;
+    private final OperationScanner scanner;
+    private final TaskQueue reads = new TaskQueue(MAX_CONCURRENT_READ_COUNT);
+
+    public FeedReader(EventLoop loop, ArchiveStorage storage, SkuCache skus) {
+        this.loop = loop;
+        this.storage = storage;
+        this.skus = skus;
+        this.scanner = new OperationScanner(storage);
+    }
+
+    public CompletableFuture<FeedPart> readPart(FeedQuery query) {
+        return reads.submitUnlessFull(MAX_WAITING_READ_COUNT, () -> {
+            FeedPart.Builder part = FeedPart.newBuilder();
+            List<Backlog> backlogs = listBacklogs(query, part);
+            return backlogs.isEmpty()
+                    ? CompletableFuture.completedFuture(part.build())
+                    : loop.runInBackground(() -> readEntries(backlogs, query.getLimit(), part))
+                            .thenCompose(entries -> renderEntries(entries, part));
+        });
+    }
+
+    /** Lists stores until their new positions could fill the page, and makes the one after them the next store. */
+    private List<Backlog> listBacklogs(FeedQuery query, FeedPart.Builder part) {
+        List<Backlog> backlogs = new ArrayList<>();
+        // A refusal or a release takes a position too.
+        long remainingPositionCount = 2L * query.getLimit();
+        for (int store : storage.getStores()) {
+            int index = store - query.getFirstStore();
+            long after = index >= 0 && index < query.getPositionsCount() ? query.getPositions(index) : 0;
+            long last = storage.getPosition(store);
+            if (index < 0 || store > query.getLastStore() || last <= after) {
+                continue;
+            }
+            if (remainingPositionCount <= 0) {
+                part.setNextStore(store);
+                break;
+            }
+            backlogs.add(new Backlog(store, after, last, storage.getExtents(store, after, last)));
+            remainingPositionCount -= last - after;
+        }
+        return backlogs;
+    }
+
+    private List<Entry> readEntries(List<Backlog> backlogs, int limit, FeedPart.Builder part) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        int remainingBytes = OperationScanner.MAX_PAGE_SIZE_BYTES;
+        for (Backlog backlog : backlogs) {
+            int store = backlog.store();
+            if (entries.size() == limit || remainingBytes <= 0) {
+                part.setNextStore(store);
+                break;
+            }
+            long position = backlog.afterPosition();
+            Extent first = backlog.extents().getFirst();
+            if (first.afterPosition() == 0 && storage.readHeader(first).getIsPruned()) {
+                entries.add(new PrunedEntry(store, position, first.lastPosition()));
+                position = first.lastPosition();
+            }
+            OperationPage page = scanner.readPage(backlog.extents(), position, limit - entries.size(), remainingBytes);
+            for (RecordedOperation recorded : page.operations()) {
+                entries.add(new OperationEntry(store, recorded));
+                remainingBytes -= OperationScanner.estimateSizeBytes(recorded);
+                position = recorded.position();
+            }
+            part.getPositionsBuilder()
+                    .addStores(store)
+                    .addPositions(page.hasMore() ? position : backlog.lastPosition());
+            if (page.hasMore()) {
+                part.setNextStore(store);
+                break;
+            }
+        }
+        return entries;
+    }
+
+    private CompletableFuture<FeedPart> renderEntries(List<Entry> entries, FeedPart.Builder part) {
+        LongArrayList itemKeys = new LongArrayList();
+        for (Entry entry : entries) {
+            if (entry instanceof OperationEntry operation) {
+                operation.recorded().getLines().forEach(line -> itemKeys.add(line.itemKey()));
+            }
+        }
+        return skus.loadSkus(itemKeys)
+                .thenCompose(skuOfKey -> loop.runInBackground(() -> {
+                    OperationWriter writer = new OperationWriter(skuOfKey);
+                    byte[] array = OperationWriter.encodeValue(json -> {
+                        json.writeStartArray();
+                        entries.forEach(entry -> writeEntry(json, writer, entry));
+                        json.writeEndArray();
+                    });
+                    return part.setEntryCount(entries.size())
+                            .setEntriesJson(UnsafeByteOperations.unsafeWrap(array, 1, array.length - 2))
+                            .build();
+                }));
+    }
+
+    /** Omits the position, which a salvage changes. The hash tells apart two branches' requests under one identity. */
+    private static String formatId(int store, RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        Fingerprint hash = new Fingerprint().addText(request.identity().till()).addText(request.reference());
+        recorded.getLines()
+                .forEach(line ->
+                        hash.addLong(line.itemKey()).addLong(line.quantity()).addLong(line.unitPrice()));
+        Fingerprint fullHash = switch (request.operation()) {
+            case Operation.Sale sale ->
+                hash.addText("sale")
+                        .addLong(sale.accountKey())
+                        .addLong(sale.earnPoints())
+                        .addLong(sale.redeemPoints())
+                        .addLong(sale.giftCard() == null ? 0 : sale.giftCard().amount());
+            case Operation.VoidSale(Identity original) ->
+                hash.addText(original.till()).addLong(original.sequence());
+            case Operation.Return saleReturn ->
+                hash.addText("return")
+                        .addLong(saleReturn.accountKey())
+                        .addLong(saleReturn.reversePoints())
+                        .addLong(saleReturn.restorePoints());
+            case Operation.Delivery _ -> hash.addText("delivery");
+            case Operation.WriteOff _ -> hash.addText("write_off");
+            case Operation.Count _ -> hash.addText("count");
+            case Operation.AccountSignup signup -> hash.addLong(signup.accountKey());
+            case Operation.GiftCardIssue issue -> hash.addText(issue.giftCard().codeSuffix());
+            case Operation.SupplierCharge charge ->
+                hash.addText(charge.supplier()).addLong(charge.amount());
+        };
+        return "store-" + store + "-" + Long.toHexString(fullHash.getValue()) + "-"
+                + request.identity().sequence();
+    }
+
+    private static void writeEntry(JsonGenerator json, OperationWriter writer, Entry entry) {
+        json.writeStartObject();
+        switch (entry) {
+            case OperationEntry(int store, RecordedOperation recorded) -> {
+                json.writeStringProperty("id", formatId(store, recorded));
+                json.writeStringProperty("type", "operation");
+                json.writeStringProperty("recorded_at", ApiValues.formatTime(recorded.recordedAtMs()));
+                json.writeObjectPropertyStart("data");
+                writer.writeRecordedFields(json, store, recorded);
+            }
+            case PrunedEntry(int store, long afterPosition, long lastPosition) -> {
+                json.writeStringProperty("id", "pruned-" + store + "-" + lastPosition);
+                json.writeStringProperty("type", "pruned_history");
+                json.writeObjectPropertyStart("data");
+                json.writeNumberProperty("store", store);
+                json.writeNumberProperty("after_position", afterPosition);
+                json.writeNumberProperty("last_position", lastPosition);
+            }
+        }
+        json.writeEndObject();
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,43 @@
+package com.valmere.escrow.hub.gateway;
+
+import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.BalanceRequest;
+import com.valmere.escrow.protocol.wire.BalanceResponse;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.Rpc;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the stores' reads of an account or a gift card. */
+public final class BalanceReads {
+    private BalanceReads() {}
+
+    public static void serveRequests(NodeContext context, LedgerClient ledgerClient) {
+        new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser())
+                .serve((_, request) -> readBalance(context, ledgerClient, request.getKey()));
+    }
+
+    private static CompletableFuture<BalanceResponse> readBalance(
+            NodeContext context, LedgerClient ledgerClient, long key) {
+        if (Keys.isItem(key)) {
+            return CompletableFuture.completedFuture(BalanceResponse.getDefaultInstance());
+        }
+        LedgerQuery query = LedgerQuery.newBuilder().setGetBalance(key).build();
+        return ledgerClient
+                .query(Keys.getShard(key, context.shardCount()), query, false)
+                .thenApply(BalanceReads::toBalanceResponse);
+    }
+
+    private static BalanceResponse toBalanceResponse(QueryResult result) {
+        if (result.getBalancesCount() == 0 || result.getBalances(0).getIsParked()) {
+            return BalanceResponse.getDefaultInstance();
+        }
+        return BalanceResponse.newBuilder()
+                .setExists(true)
+                .setBalance(result.getBalances(0).getBalance())
+                .build();
+    }
+}

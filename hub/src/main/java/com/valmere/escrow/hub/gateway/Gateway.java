@@ -1,0 +1,96 @@
+package com.valmere.escrow.hub.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.valmere.escrow.hub.wire.ReplyBatch;
+import com.valmere.escrow.hub.wire.RoutedReport;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes a store's reports to the shard leaders, and their replies back. It keeps only batches, and drops what it cannot
+ * route: the store repeats a report that gets no reply. Confined to the event loop of its context.
+ */
+public final class Gateway {
+    /** Unknown fields would take unbounded memory in the ledger, and their nesting could make a whole batch unreadable. */
+    private static final Parser<StoreMessage> PARSER = DiscardUnknownFieldsParser.wrap(StoreMessage.parser());
+
+    private static final int MAX_BORROW_COUNT = 65_536;
+
+    private final NodeContext context;
+    private final IntFunction<@Nullable NodeId> leaderOfShard;
+    private final ReportBatcher reports;
+    private final ReplyBatcher replies;
+    private final LongConsumer unroutableReportCounter;
+    private final LongConsumer invalidReportCounter;
+
+    private Gateway(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
+        this.context = context;
+        this.leaderOfShard = leaderOfShard;
+        this.reports = new ReportBatcher(context);
+        this.replies = new ReplyBatcher(context);
+        this.unroutableReportCounter = createDropCounter(context, "no_leader");
+        this.invalidReportCounter = createDropCounter(context, "invalid");
+    }
+
+    public static void start(NodeContext context, IntFunction<@Nullable NodeId> leaderOfShard) {
+        Gateway gateway = new Gateway(context, leaderOfShard);
+        context.network().subscribe(Channel.SESSION, gateway::routeReports);
+        context.network().subscribe(Channel.SHARD_REPLY, (_, payload) -> gateway.routeReplies(payload));
+    }
+
+    private static LongConsumer createDropCounter(NodeContext context, String reason) {
+        return context.metrics()
+                .createCounter(
+                        "escrow_hub_gateway_dropped_reports_total",
+                        "Reports that the gateway did not route.",
+                        "reason",
+                        reason);
+    }
+
+    private void routeReports(NodeId storeNode, ByteString payload) throws InvalidProtocolBufferException {
+        int routineReportCount = 0;
+        for (Report report : PARSER.parseFrom(payload).getReportsList()) {
+            boolean isKnownShard = report.getShard() >= 1 && report.getShard() <= context.shardCount();
+            // The queues behind the gateway measure a report by its keys and actions.
+            boolean isBounded = KeySumsReader.hasPlausibleKeyCount(report.getSums())
+                    && report.getBorrowsCount() <= MAX_BORROW_COUNT;
+            if (report.getStore() == storeNode.group() && isKnownShard && isBounded) {
+                routeReport(storeNode, report);
+                routineReportCount += ReportBatcher.isRoutine(report) ? 1 : 0;
+            } else {
+                invalidReportCounter.accept(1);
+            }
+        }
+        if (routineReportCount > 0) {
+            replies.expectAnswers(storeNode, routineReportCount);
+        }
+    }
+
+    private void routeReport(NodeId storeNode, Report report) {
+        NodeId leader = leaderOfShard.apply(report.getShard());
+        if (leader == null) {
+            unroutableReportCounter.accept(1);
+            return;
+        }
+        reports.sendReport(
+                leader,
+                RoutedReport.newBuilder()
+                        .setReplica(storeNode.replica())
+                        .setReport(report)
+                        .build());
+    }
+
+    private void routeReplies(ByteString payload) throws InvalidProtocolBufferException {
+        ReplyBatch.parseFrom(payload).getRepliesList().forEach(replies::sendReply);
+    }
+}

@@ -1,0 +1,198 @@
+package com.valmere.escrow.hub.ledger.accounts;
+
+import com.valmere.escrow.hub.ledger.allocation.Refills;
+import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.recordfile.RecordTable;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.DuplicateIntent;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.ImportAccounts;
+import com.valmere.escrow.hub.wire.IntentOrigin;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Decision;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.Intent;
+import java.util.BitSet;
+
+/** Creates accounts and gift cards, and announces changes of roaming allowances. */
+public final class Accounts {
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Refills refills;
+    private final WatchedKeys watchedKeys;
+    private final Records records;
+    private final Restores restores;
+    private final LedgerClock clock;
+    private final Settings settings;
+    /** By key. Kept only since a restore, because no key can be created twice without one. */
+    private final RecordTable<IntentOrigin> origins;
+
+    private final BitSet parkedIndexes = new BitSet();
+    private AllowanceListener allowanceListener = AllowanceListener.NONE;
+
+    public Accounts(
+            EscrowTable table,
+            Sessions sessions,
+            Refills refills,
+            WatchedKeys watchedKeys,
+            Records records,
+            Restores restores,
+            LedgerClock clock,
+            Settings settings) {
+        this.table = table;
+        this.sessions = sessions;
+        this.refills = refills;
+        this.watchedKeys = watchedKeys;
+        this.records = records;
+        this.restores = restores;
+        this.origins = new RecordTable<>(records.file, "origins", IntentOrigin.parser());
+        this.clock = clock;
+        this.settings = settings;
+    }
+
+    public void setAllowanceListener(AllowanceListener listener) {
+        allowanceListener = listener;
+    }
+
+    /** Returns the table indexes of the parked accounts. */
+    public BitSet getParkedIndexes() {
+        return parkedIndexes;
+    }
+
+    /** Returns the key's row. An unknown account gets a parked one, so that its points are never dropped. */
+    public Escrow getOrPark(long key) {
+        Escrow escrow = table.find(key);
+        if (escrow == null) {
+            escrow = table.addBalance(key);
+            setParked(escrow, true);
+        }
+        return escrow;
+    }
+
+    /** Changes the balance of any key. */
+    public void addBalance(Escrow escrow, long quantity) {
+        long oldAllowance = getAllowance(escrow);
+        escrow.addBalance(quantity, clock.getElapsedMs());
+        announceAllowance(escrow, oldAllowance);
+    }
+
+    /** Applies each account's first import row, and skips any later one. */
+    public CommandResult.Builder importAccounts(ImportAccounts command) {
+        int appliedCount = 0;
+        long totalPoints = 0;
+        for (int row = 0; row < command.getKeysCount(); row++) {
+            Escrow account = registerKey(command.getKeys(row));
+            if (account.hasFlag(Escrow.Flag.IMPORTED)) {
+                continue;
+            }
+            account.setImported(command.getPoints(row));
+            addBalance(account, command.getPoints(row));
+            watchedKeys.touchIfNeeded(account);
+            Session homeStore = sessions.find(command.getHomeStores(row));
+            if (homeStore != null) {
+                refills.refillSlice(account, homeStore);
+            }
+            appliedCount++;
+            totalPoints = Quantities.add(totalPoints, command.getPoints(row));
+        }
+        records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints);
+        return Results.ofImport(command.getKeysCount(), appliedCount);
+    }
+
+    /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */
+    public void decideIntent(Intent intent, Session session) {
+        Decision.Result result;
+        if (intent.getEpoch() != session.getEpoch()) {
+            result = Decision.Result.RESULT_EXPIRED;
+        } else if (createIfAbsent(intent, session)) {
+            result = Decision.Result.RESULT_ACCEPTED;
+            refills.refillSlice(table.get(intent.getKey()), session);
+        } else {
+            result = Decision.Result.RESULT_ALREADY_EXISTS;
+        }
+        session.getDirectives()
+                .add(Directive.newBuilder()
+                        .setDecision(Decision.newBuilder()
+                                .setIntentPosition(intent.getPosition())
+                                .setResult(result)));
+    }
+
+    /**
+     * Applies an intent that the store's history shows as accepted. If a restored ledger has meanwhile accepted the same
+     * signup from another store, both tills have their answer, so the duplicate is listed. Card codes are random, and
+     * so never repeat.
+     */
+    public void replayIntent(Intent intent, Session session) {
+        long key = intent.getKey();
+        IntentOrigin origin = createIfAbsent(intent, session) ? null : origins.find(Long.toString(key));
+        if (origin != null && origin.getStore() != session.getStore()) {
+            records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
+                    .setStore(session.getStore())
+                    .setDuplicateIntent(DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore())));
+        }
+    }
+
+    /** Creates the intent's account or gift card, and returns false if it exists. */
+    private boolean createIfAbsent(Intent intent, Session session) {
+        Escrow existing = table.find(intent.getKey());
+        if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
+            return false;
+        }
+        addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
+        if (restores.hasRestore() && Keys.isAccount(intent.getKey())) {
+            origins.put(
+                    Long.toString(intent.getKey()),
+                    IntentOrigin.newBuilder().setStore(session.getStore()).build());
+        }
+        return true;
+    }
+
+    /** Rebuilds what the restored table implies. */
+    public void indexParkedAccounts() {
+        for (int index = 0; index < table.getBalanceCount(); index++) {
+            if (table.getBalance(index).hasFlag(Escrow.Flag.PARKED)) {
+                parkedIndexes.set(index);
+            }
+        }
+    }
+
+    /** Returns the key's row, which is created, or adopts the points that were parked. */
+    private Escrow registerKey(long key) {
+        Escrow escrow = table.find(key);
+        if (escrow == null) {
+            return table.addBalance(key);
+        }
+        if (escrow.hasFlag(Escrow.Flag.PARKED)) {
+            setParked(escrow, false);
+            announceAllowance(escrow, 0);
+        }
+        return escrow;
+    }
+
+    private void setParked(Escrow escrow, boolean isParked) {
+        escrow.setFlag(Escrow.Flag.PARKED, isParked);
+        parkedIndexes.set(table.getBalanceIndex(escrow.getKey()), isParked);
+    }
+
+    private void announceAllowance(Escrow escrow, long oldAllowance) {
+        long allowance = getAllowance(escrow);
+        if (allowance != oldAllowance) {
+            allowanceListener.onAllowanceChanged(clock.getLedgerIndex(), escrow.getKey(), allowance);
+        }
+    }
+
+    private long getAllowance(Escrow escrow) {
+        return AllowanceView.getAllowance(escrow, settings.getRoamingAllowanceCap());
+    }
+}

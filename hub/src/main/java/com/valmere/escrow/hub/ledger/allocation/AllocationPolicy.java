@@ -1,0 +1,79 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+
+/**
+ * Decides each store's share of the stock that no record assigns to a store. It changes
+ * nothing, and no promise depends on its answers: they set only how often a sale waits or is falsely refused, and how
+ * much a cut puts at stake. journal/allocation.md has the measurements behind the constants.
+ */
+public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock) {
+    /** This part of each store's share, rounded down, stays in the pool, for borrows and for a store that opens later. */
+    private static final int RESERVE_DIVISOR = 32;
+    /** Each unit that a store sells raises its share by about this many, until demand outweighs the even split. */
+    private static final double UNITS_PER_SOLD_UNIT = 2;
+
+    /** Returns whether {@link RationingPolicy} sizes the item's slices. Commands of version 1 ration every item. */
+    boolean isRationed(Item item) {
+        return settings.isVersion1()
+                || item.isLaunch()
+                || (item.getUnassigned() > item.getLocated()
+                        && rationing.sellOutDetector().isFlashSale(item));
+    }
+
+    /** Returns how many of the item's unassigned units should be in slices, if it is not rationed. */
+    long getBudget(Item item) {
+        int storeCount = sessions.getOpenStoreCount();
+        return item.getUnassigned() - item.getUnassigned() / storeCount / RESERVE_DIVISOR * storeCount;
+    }
+
+    /** Returns the slice that every store gets of an item of whose demand nothing is known. */
+    public long getEvenShare(Item item) {
+        return isRationed(item) ? rationing.getEvenShare(item) : getBudget(item) / sessions.getOpenStoreCount();
+    }
+
+    /** Returns how many stores should get one unit more than {@link #getEvenShare}. */
+    public int getExtraUnitCount(Item item) {
+        return isRationed(item) ? 0 : (int) (getBudget(item) % sessions.getOpenStoreCount());
+    }
+
+    /** Returns what the store should hold beyond its own goods. Demand for points and gift cards is unknown. */
+    long getTarget(Escrow escrow, Session session) {
+        if (!(escrow instanceof Item item) || item.getUnassigned() == 0) {
+            return 0;
+        }
+        if (isRationed(item)) {
+            return rationing.getTarget(item, session);
+        }
+        // The split starts even, and follows demand as sales accumulate. No term depends on the speed of trading.
+        double budget = (double) getBudget(item);
+        double priorUnits = budget / UNITS_PER_SOLD_UNIT;
+        double units = item.getDemand().getUnits(session) + priorUnits / sessions.getOpenStoreCount();
+        return (long) (budget * units / (item.getDemand().getTotal() + priorUnits));
+    }
+
+    /** Returns how much of a partitioned store's exclusive part may be granted again, after the reclaim delay. */
+    long getReclaimable(Escrow escrow, Session session) {
+        // A blocked item is never backordered.
+        long exclusive = escrow.hasFlag(Escrow.Flag.BLOCKED) ? 0 : escrow.getExclusive(session);
+        return switch (settings.getReclaimPolicy()) {
+            case RECLAIM_POLICY_FULL -> exclusive;
+            case RECLAIM_POLICY_FORECAST -> Math.max(0, exclusive - forecastSales(escrow, session));
+            case RECLAIM_POLICY_NONE, UNRECOGNIZED -> 0;
+        };
+    }
+
+    private long forecastSales(Escrow escrow, Session session) {
+        if (!(escrow instanceof Item item)) {
+            return 0;
+        }
+        double cutMs = (double) (clock.getElapsedMs() - session.getPartitionedAtMs());
+        double observedMs = Math.max(1, item.getDemand().getWindowMs(clock.getElapsedMs()) - cutMs);
+        return (long) Math.ceil(item.getDemand().getUnits(session) * cutMs / observedMs);
+    }
+}

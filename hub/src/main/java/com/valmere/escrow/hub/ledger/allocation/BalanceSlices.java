@@ -1,0 +1,85 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import java.util.List;
+
+/**
+ * Sizes the slices of accounts and gift cards. Points follow the member: a store where they are earned gets them. But the
+ * last {@link #POOL_RESERVE_POINTS} are only standby there, so that another store can borrow them while that one is
+ * unreachable, and a redemption in a cut opens no claim. journal/points.md compares the alternatives.
+ */
+public record BalanceSlices(
+        Sessions sessions, Grants grants, Recalls recalls, WatchedKeys watchedKeys, int shardCount) {
+    private static final long POOL_RESERVE_POINTS = 500;
+    /** Bounds the memory that account slices take on a store node. */
+    private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
+
+    private static final int MAX_STORES_PER_ACCOUNT = 4;
+
+    /** Gives a store that has credited the key what no slice holds, once that is worth a directive. */
+    void refillSlice(Escrow escrow, Session session) {
+        long quantity = escrow.getBalance() - escrow.getTotalHeld();
+        if (quantity <= 0 || quantity < Math.ceilDiv(escrow.getBalance(), 4) || !acceptsSlice(escrow, session)) {
+            return;
+        }
+        long exclusive = Math.clamp(escrow.getPool() - getReserve(escrow, session), 0, quantity);
+        grants.grantFromPool(escrow, session, exclusive);
+        if (escrow.isAccount()) {
+            grants.grantStandby(escrow, session, escrow.getBalance() - escrow.getTotalHeld());
+        }
+    }
+
+    /** Undoes a borrow whose sale {@code session} has just reported, and takes spent points off the other slices. */
+    public void restoreReserve(Escrow escrow, Session session) {
+        long excess = getExcess(escrow);
+        long held = excess > 0 ? escrow.getHeld(session) : 0;
+        if (held > 0 && escrow.getStandby(session) == 0) {
+            recalls.recallSlice(escrow, session, Math.max(0, held - excess));
+        }
+        long shortage = Math.min(getReserve(escrow, session), escrow.getBalance()) - escrow.getPool();
+        if (shortage > 0 && getReserve(escrow, session) > 0) {
+            recalls.demoteUnits(escrow, session, Math.max(0, escrow.getExclusive(session) - shortage));
+        }
+        trimStandby(escrow);
+        if (hasUnreachableExcess(escrow)) {
+            watchedKeys.markForReview(escrow);
+        }
+    }
+
+    /** Recalls standby points that exceed the balance. */
+    public void trimStandby(Escrow escrow) {
+        long excess = getExcess(escrow);
+        if (excess > 0) {
+            List<Session> holders = sessions.getHolders(escrow);
+            holders.removeIf(holder -> !holder.isLive());
+            recalls.recallStandby(escrow, holders, excess - recalls.getExpectedRelease(escrow, holders));
+        }
+    }
+
+    /** Returns whether the key must stay watched, so that it is trimmed when a partitioned store reconnects. */
+    public boolean hasUnreachableExcess(Escrow escrow) {
+        return getExcess(escrow) > 0 && !sessions.getHolders(escrow).stream().allMatch(Session::isLive);
+    }
+
+    /** Returns whether the store may hold one more account. A sale's own borrow needs no such permission. */
+    public boolean hasCapacityFor(Escrow escrow, Session session) {
+        return !escrow.isAccount()
+                || session.getAccountSliceCount() < MAX_ACCOUNT_SLICES_PER_STORE / shardCount
+                || escrow.getHeld(session) > 0;
+    }
+
+    private boolean acceptsSlice(Escrow escrow, Session session) {
+        return (escrow.getCellCount() < MAX_STORES_PER_ACCOUNT || escrow.hasCell(session))
+                && hasCapacityFor(escrow, session);
+    }
+
+    private static long getExcess(Escrow escrow) {
+        return escrow.mayHaveStandby() ? escrow.getTotalHeld() - Math.max(0, escrow.getBalance()) : 0;
+    }
+
+    private static long getReserve(Escrow escrow, Session session) {
+        return escrow.isAccount() && session.hasStockRecords() ? POOL_RESERVE_POINTS : 0;
+    }
+}

@@ -1,0 +1,228 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.Borrower;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Serves each key's borrowers first in, first out: from the pool, then by recalls from live stores, and only then by
+ * reclaiming. A borrower's own slice may be recalled for an earlier one, so two stores cannot livelock.
+ */
+public final class Borrows {
+    /** A little longer than a sale waits. */
+    private static final int BORROW_TIMEOUT_TICKS = 12;
+
+    private final Sessions sessions;
+    private final Grants grants;
+    private final Recalls recalls;
+    private final AllocationPolicy policy;
+    private final Denials denials;
+    private final LedgerClock clock;
+    private final Long2ObjectSortedMap<Int2ObjectLinkedOpenHashMap<Borrower>> queues = new Long2ObjectAVLTreeMap<>();
+
+    public Borrows(
+            Sessions sessions,
+            Grants grants,
+            Recalls recalls,
+            AllocationPolicy policy,
+            Denials denials,
+            LedgerClock clock) {
+        this.sessions = sessions;
+        this.grants = grants;
+        this.recalls = recalls;
+        this.policy = policy;
+        this.denials = denials;
+        this.clock = clock;
+    }
+
+    public LongSet getKeys() {
+        return queues.keySet();
+    }
+
+    /** Queues a borrow. One that the store already has for the key is replaced, and keeps its queue position. */
+    public void queueBorrow(long key, Session session, long quantity) {
+        addBorrower(Borrower.newBuilder()
+                .setKey(key)
+                .setStore(session.getStore())
+                .setQuantity(quantity)
+                .setTick(clock.getTickCount())
+                .build());
+    }
+
+    /** Answers the borrowers of a key that it can, and recalls units for the rest. */
+    public void serveBorrowers(Escrow escrow, boolean mayGrant) {
+        Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
+        if (queue == null) {
+            return;
+        }
+        sessions.setServingBorrowers(true);
+        queue.values().removeIf(borrower -> isObsolete(escrow, borrower));
+        if (mayGrant && !queue.isEmpty()) {
+            List<Borrower> ready = new ArrayList<>(queue.values());
+            // A recall in flight may empty a slice that looks sufficient, so its store waits for the release.
+            ready.removeIf(borrower -> isBeingRecalled(escrow, getSession(borrower)));
+            List<Borrower> waiting =
+                    getTotalShortage(escrow, ready) <= escrow.getPool() ? grantInOrder(escrow, ready, 0) : ready;
+            if (!waiting.isEmpty()) {
+                serveScarceKey(escrow, waiting);
+            }
+        }
+        sessions.setServingBorrowers(false);
+        if (queue.isEmpty()) {
+            queues.remove(escrow.getKey());
+        }
+    }
+
+    /** Returns whether the borrow needs no grant. It denies one that has timed out. */
+    private boolean isObsolete(Escrow escrow, Borrower borrower) {
+        Session session = getSession(borrower);
+        if (!session.isLive()) {
+            return true;
+        }
+        if (getShortage(escrow, borrower) == 0 && !isBeingRecalled(escrow, session)) {
+            return true;
+        }
+        if (session.isRetiring() || getAgeTicks(borrower) >= BORROW_TIMEOUT_TICKS) {
+            denials.denyLateBorrow(escrow, session, borrower.getQuantity());
+            return true;
+        }
+        return false;
+    }
+
+    private void serveScarceKey(Escrow escrow, List<Borrower> ready) {
+        Supply supply = grants.getSupply(escrow);
+        long obtainable = supply.obtainable();
+        List<Borrower> servable = new ArrayList<>();
+        long totalQuantity = 0;
+        for (Borrower borrower : ready) {
+            if (borrower.getQuantity() > obtainable) {
+                denials.denyBorrow(escrow, getSession(borrower), borrower.getQuantity(), obtainable);
+                removeBorrower(borrower);
+            } else if (borrower.getQuantity() <= obtainable - supply.unresponsiveExclusive()) {
+                // One that depends on a silent store keeps waiting, but holds up nobody.
+                servable.add(borrower);
+                totalQuantity = Quantities.add(totalQuantity, borrower.getQuantity());
+            }
+        }
+        // Reclaim only what would still be missing if every responsive store released its whole slice.
+        long backedQuantity = escrow.getBalance() - supply.partitionedExclusive() - supply.unresponsiveExclusive();
+        long reclaimed = Math.clamp(totalQuantity - backedQuantity, 0, supply.reclaimable());
+        List<Borrower> waiting = grantInOrder(escrow, servable, reclaimed);
+        if (!waiting.isEmpty()) {
+            recallFor(escrow, waiting, escrow.getPool() + reclaimed + supply.expectedPool());
+        }
+    }
+
+    /** Returns the borrowers from the first one that cannot be served yet. */
+    private List<Borrower> grantInOrder(Escrow escrow, List<Borrower> borrowers, long reclaimable) {
+        long laterShortage = getTotalShortage(escrow, borrowers);
+        for (int i = 0; i < borrowers.size(); i++) {
+            Borrower borrower = borrowers.get(i);
+            long shortage = getShortage(escrow, borrower);
+            Session session = getSession(borrower);
+            if (shortage > grants.getGrantable(escrow, session, reclaimable)) {
+                return borrowers.subList(i, borrowers.size());
+            }
+            laterShortage -= shortage;
+            long surplus = Math.min(
+                    policy.getTarget(escrow, session),
+                    grants.getGrantable(escrow, session, 0) - shortage - laterShortage);
+            grants.grantUnits(escrow, session, shortage + Math.max(0, surplus), reclaimable);
+            removeBorrower(borrower);
+        }
+        return List.of();
+    }
+
+    private void recallFor(Escrow escrow, List<Borrower> waiting, long expectedSupply) {
+        List<Session> liveHolders = sessions.getHolders(escrow);
+        liveHolders.removeIf(holder -> !holder.isLive());
+        Borrower first = waiting.getFirst();
+        Int2ObjectLinkedOpenHashMap<Borrower> queue = queues.get(escrow.getKey());
+        List<Session> idleHolders = new ArrayList<>();
+        List<Session> laterBorrowers = new ArrayList<>();
+        for (Session holder : liveHolders) {
+            if (holder.getStore() != first.getStore()) {
+                (queue.containsKey(holder.getStore()) ? laterBorrowers : idleHolders).add(holder);
+            }
+        }
+        long missing = getTotalShortage(escrow, waiting) - expectedSupply;
+        if (missing > 0) {
+            // Stores have often sold what the shard thinks they hold, so ask for more the longer the first has waited.
+            long requested = Math.min(missing, Quantities.LIMIT >> BORROW_TIMEOUT_TICKS) << (1 + getAgeTicks(first));
+            long recalled = requested - recalls.refillPool(escrow, idleHolders, requested);
+            recalls.refillPool(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
+        }
+        // Without standby parts, whatever refills the pool frees the same headroom.
+        if (escrow.mayHaveStandby()) {
+            long expectedHeadroom = grants.getHeadroom(escrow) + recalls.getExpectedRelease(escrow, liveHolders);
+            long requested = Math.max(0, getTotalGrowth(escrow, waiting) - expectedHeadroom);
+            long recalled = requested - recalls.recallSlices(escrow, idleHolders, requested);
+            recalls.recallSlices(
+                    escrow, laterBorrowers, getTotalGrowth(escrow, List.of(first)) - expectedHeadroom - recalled);
+        }
+    }
+
+    /** Returns how much serving the borrowers would enlarge their slices. */
+    private long getTotalGrowth(Escrow escrow, List<Borrower> borrowers) {
+        long total = 0;
+        for (Borrower borrower : borrowers) {
+            total = Quantities.add(
+                    total,
+                    Math.max(0, getShortage(escrow, borrower) - Grants.getPromotable(escrow, getSession(borrower))));
+        }
+        return total;
+    }
+
+    private long getTotalShortage(Escrow escrow, List<Borrower> borrowers) {
+        long total = 0;
+        for (Borrower borrower : borrowers) {
+            total = Quantities.add(total, getShortage(escrow, borrower));
+        }
+        return total;
+    }
+
+    private long getShortage(Escrow escrow, Borrower borrower) {
+        return Math.max(0, borrower.getQuantity() - escrow.getExclusive(getSession(borrower)));
+    }
+
+    private static boolean isBeingRecalled(Escrow escrow, Session session) {
+        return session.getDirectives().hasRecallOrDemotion(escrow.getKey());
+    }
+
+    private long getAgeTicks(Borrower borrower) {
+        return clock.getTickCount() - borrower.getTick();
+    }
+
+    private Session getSession(Borrower borrower) {
+        return sessions.get(borrower.getStore());
+    }
+
+    private void addBorrower(Borrower borrower) {
+        queues.computeIfAbsent(borrower.getKey(), _ -> new Int2ObjectLinkedOpenHashMap<>(1))
+                .put(borrower.getStore(), borrower);
+    }
+
+    private void removeBorrower(Borrower borrower) {
+        // The answer may have joined a directive that the merge opened, which was not urgent.
+        sessions.notifyStore(borrower.getStore());
+        queues.get(borrower.getKey()).remove(borrower.getStore());
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        queues.values().forEach(queue -> image.addAllBorrowers(queue.values()));
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        image.getBorrowersList().forEach(this::addBorrower);
+    }
+}

@@ -1,0 +1,110 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.SoldOutImage;
+import com.valmere.escrow.protocol.wire.ShortageCause;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.BitSet;
+
+/**
+ * Refuses borrows, with their cause. A store that could obtain nothing of an item also gets a sold-out marker, and then
+ * refuses the item without a borrow, so that further attempts cost the hub nothing.
+ */
+public final class Denials {
+    private record Markers(ShortageCause cause, BitSet stores) {}
+
+    private final Sessions sessions;
+    private final Grants grants;
+    private final Settings settings;
+    private final Long2ObjectSortedMap<Markers> markersByKey = new Long2ObjectAVLTreeMap<>();
+
+    public Denials(Sessions sessions, Grants grants, Settings settings) {
+        this.sessions = sessions;
+        this.grants = grants;
+        this.settings = settings;
+    }
+
+    public boolean hasMarkers(long key) {
+        return markersByKey.containsKey(key);
+    }
+
+    /** Refuses a borrow of more than the store could obtain. Accounts and gift cards are too many to mark. */
+    public void denyBorrow(Escrow escrow, Session session, long quantity, long obtainable) {
+        if (obtainable > 0 || !(escrow instanceof Item)) {
+            long available = Math.max(obtainable, escrow.getExclusive(session));
+            session.getDirectives()
+                    .addDenial(escrow.getKey(), available, escrow.getBalance(), getCause(escrow, quantity));
+            return;
+        }
+        Markers markers =
+                markersByKey.computeIfAbsent(escrow.getKey(), _ -> new Markers(getCause(escrow, 1), new BitSet()));
+        markers.stores().set(session.getStore());
+        session.getDirectives().addSoldOut(escrow.getKey(), markers.cause());
+    }
+
+    public void denyUnknownKey(long key, Session session) {
+        session.getDirectives().addDenial(key, 0, 0, encodeCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
+    }
+
+    void denyLateBorrow(Escrow escrow, Session session, long quantity) {
+        long available = Math.min(escrow.getExclusive(session), quantity - 1);
+        session.getDirectives()
+                .addDenial(
+                        escrow.getKey(),
+                        available,
+                        escrow.getBalance(),
+                        encodeCause(ShortageCause.SHORTAGE_CAUSE_BORROW_TIMEOUT));
+    }
+
+    /** Lifts the key's markers if a store could obtain it again, or their cause has changed. */
+    public void liftStaleMarkers(Escrow escrow) {
+        Markers markers = markersByKey.get(escrow.getKey());
+        if (markers == null) {
+            return;
+        }
+        if (markers.cause() != getCause(escrow, 1)
+                || (escrow.getBalance() > 0 && grants.getSupply(escrow).obtainable() > 0)) {
+            markersByKey.remove(escrow.getKey());
+            // A partitioned store drops its markers when it begins its next epoch.
+            markers.stores().stream()
+                    .mapToObj(sessions::get)
+                    .filter(Session::isLive)
+                    .forEach(session -> session.getDirectives().addLiftSoldOut(escrow.getKey()));
+        }
+    }
+
+    private ShortageCause getCause(Escrow escrow, long quantity) {
+        return encodeCause(
+                quantity > escrow.getBalance()
+                        ? ShortageCause.SHORTAGE_CAUSE_EXHAUSTED
+                        : ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE);
+    }
+
+    private ShortageCause encodeCause(ShortageCause cause) {
+        return settings.isVersion1() ? ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED : cause;
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        markersByKey.forEach((key, markers) -> image.addSoldOutItems(SoldOutImage.newBuilder()
+                .setKey(key)
+                .setCause(markers.cause())
+                .setMarkedStores(ByteString.copyFrom(markers.stores().toByteArray()))));
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        for (SoldOutImage item : image.getSoldOutItemsList()) {
+            markersByKey.put(
+                    item.getKey(),
+                    new Markers(
+                            item.getCause(),
+                            BitSet.valueOf(item.getMarkedStores().asReadOnlyByteBuffer())));
+        }
+    }
+}

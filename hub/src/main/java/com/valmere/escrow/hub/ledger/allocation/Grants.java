@@ -1,0 +1,116 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.common.WorkCounts;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Enlarges slices, under the grant rule. A grant keeps two invariants:
+ *
+ * <ol>
+ *   <li>{@code exclusive parts of live stores <= balance}, by taking exclusive units only from the pool or from {@link Supply#reclaimable}.
+ *   <li>{@code all slices - balance <= oversell_limit}, by enlarging a slice only within the {@linkplain #getHeadroom headroom}.
+ * </ol>
+ */
+public record Grants(
+        Sessions sessions, AllocationPolicy policy, Recalls recalls, Settings settings, WorkCounts workCounts) {
+    /** Returns how much all slices together may still grow. It is negative after a removal, or a lower limit. */
+    public long getHeadroom(Escrow escrow) {
+        return escrow.getBalance() + getOversellLimit(escrow) - escrow.getTotalHeld();
+    }
+
+    /** The limit also keeps a rolling storm, in which each store that got reclaimed units is cut off next, from reselling them. */
+    public long getOversellLimit(Escrow escrow) {
+        return settings.forbidsOversell() ? 0 : escrow.getOversellLimit();
+    }
+
+    public Supply getSupply(Escrow escrow) {
+        List<Session> liveHolders = new ArrayList<>();
+        long partitionedHeld = 0;
+        long partitionedExclusive = 0;
+        long reclaimable = 0;
+        long unresponsiveExclusive = 0;
+        long expectedPool = 0;
+        for (Session holder : sessions.getHolders(escrow)) {
+            long exclusive = escrow.getExclusive(holder);
+            if (!holder.isLive()) {
+                partitionedHeld = Quantities.add(partitionedHeld, escrow.getHeld(holder));
+                partitionedExclusive = Quantities.add(partitionedExclusive, exclusive);
+                if (holder.isReclaimable()) {
+                    reclaimable = Quantities.add(reclaimable, policy.getReclaimable(escrow, holder));
+                }
+                continue;
+            }
+            liveHolders.add(holder);
+            if (recalls.isOverdue(escrow, holder)) {
+                unresponsiveExclusive = Quantities.add(unresponsiveExclusive, exclusive);
+            } else {
+                expectedPool = Quantities.add(expectedPool, exclusive - Recalls.getExpectedExclusive(escrow, holder));
+            }
+        }
+        long limit = getOversellLimit(escrow);
+        long obtainable = escrow.getBalance() + Math.min(reclaimable - partitionedExclusive, limit - partitionedHeld);
+        return new Supply(
+                liveHolders,
+                partitionedHeld,
+                partitionedExclusive,
+                Math.min(reclaimable, limit),
+                obtainable,
+                unresponsiveExclusive,
+                expectedPool);
+    }
+
+    /** Returns the most that the store's exclusive part may grow by now, if {@code reclaimable} units are reclaimed. */
+    public long getGrantable(Escrow escrow, Session session, long reclaimable) {
+        return Math.min(
+                escrow.getPool() + reclaimable, getPromotable(escrow, session) + Math.max(0, getHeadroom(escrow)));
+    }
+
+    /** Enlarges the store's exclusive part, from its own standby part first. */
+    void grantUnits(Escrow escrow, Session session, long quantity, long reclaimable) {
+        if (quantity <= 0 || quantity > getGrantable(escrow, session, reclaimable) || !session.acceptsGrants()) {
+            throw new IllegalStateException("key " + escrow.getKey() + ": cannot grant " + quantity + " to store "
+                    + session.getStore() + " with pool " + escrow.getPool() + ", reclaimable " + reclaimable
+                    + " and headroom " + getHeadroom(escrow));
+        }
+        long promoted = Math.min(quantity, getPromotable(escrow, session));
+        session.changeSlice(escrow, quantity - promoted, -promoted);
+        if (promoted > 0) {
+            session.getDirectives().addPromotion(escrow.getKey(), promoted);
+        }
+        if (quantity > promoted) {
+            session.getDirectives().addGrant(escrow.getKey(), quantity - promoted);
+        }
+        workCounts.grantCount++;
+    }
+
+    /** Grants as much of {@code quantity} as needs no reclaim. */
+    public void grantFromPool(Escrow escrow, Session session, long quantity) {
+        if (quantity <= 0 || !session.acceptsGrants()) {
+            return;
+        }
+        long granted = Math.min(quantity, getGrantable(escrow, session, 0));
+        if (granted > 0) {
+            grantUnits(escrow, session, granted, 0);
+        }
+    }
+
+    /** Adds as much of {@code quantity} to the store's standby part as the headroom allows. */
+    void grantStandby(Escrow escrow, Session session, long quantity) {
+        long granted = Math.min(quantity, getHeadroom(escrow));
+        if (granted > 0 && session.acceptsGrants() && session.hasStockRecords()) {
+            session.changeSlice(escrow, granted, granted);
+            session.getDirectives().addStandbyGrant(escrow.getKey(), granted);
+            workCounts.grantCount++;
+        }
+    }
+
+    static long getPromotable(Escrow escrow, Session session) {
+        return Math.max(0, escrow.getStandby(session));
+    }
+}

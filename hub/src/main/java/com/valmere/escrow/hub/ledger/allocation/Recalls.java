@@ -1,0 +1,162 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.WorkCounts;
+import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks live stores to shrink their slices. A <em>recall</em> lowers a slice, and a <em>demotion</em> only its exclusive
+ * part. The shard's record changes when the store reports the result.
+ */
+public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts) {
+    /** After this, others stop counting on a recall. */
+    private static final int TIMEOUT_TICKS = 3;
+
+    private record Candidate(Session session, long surplus) {}
+
+    /** Returns the store's slice after the recall in flight, at most. */
+    static long getExpectedHeld(Escrow escrow, Session session) {
+        return Math.min(
+                escrow.getHeld(session), getKeptQuantity(session.getDirectives().findRecall(escrow.getKey())));
+    }
+
+    public static long getExpectedExclusive(Escrow escrow, Session session) {
+        DirectiveQueue directives = session.getDirectives();
+        long keptQuantity = Math.min(
+                getKeptQuantity(directives.findRecall(escrow.getKey())),
+                getKeptQuantity(directives.findDemotion(escrow.getKey())));
+        return Math.min(escrow.getExclusive(session), keptQuantity);
+    }
+
+    /** Returns whether the store has left a recall or a demotion of the key unanswered for too long. */
+    boolean isOverdue(Escrow escrow, Session session) {
+        DirectiveQueue directives = session.getDirectives();
+        return isOverdue(directives.findRecall(escrow.getKey())) || isOverdue(directives.findDemotion(escrow.getKey()));
+    }
+
+    private boolean isOverdue(DirectiveQueue.@Nullable Recall recall) {
+        return recall != null && clock.getTickCount() - recall.tick() >= TIMEOUT_TICKS;
+    }
+
+    /** Returns what the recalls in flight to responsive stores should take off their slices. */
+    public long getExpectedRelease(Escrow escrow, List<Session> holders) {
+        long total = 0;
+        for (Session holder : holders) {
+            if (!isOverdue(escrow, holder)) {
+                total = Quantities.add(total, escrow.getHeld(holder) - getExpectedHeld(escrow, holder));
+            }
+        }
+        return total;
+    }
+
+    /** Has a store release what it holds above {@code keptQuantity}, unless a recall in flight does that. */
+    void recallSlice(Escrow escrow, Session session, long keptQuantity) {
+        if (getKeptQuantity(session.getDirectives().findRecall(escrow.getKey())) > keptQuantity) {
+            session.getDirectives().addRecall(escrow.getKey(), keptQuantity);
+            workCounts.recallCount++;
+        }
+    }
+
+    /** Lowers a store's exclusive part to {@code keptQuantity}. Its own goods and its margin stay in its slice. */
+    public void lowerExclusive(Escrow escrow, Session session, long keptQuantity) {
+        boolean keepsSlice = session.hasStockRecords()
+                && (getOwnGoods(escrow, session) > keptQuantity || escrow.getStandby(session) > 0);
+        if (!keepsSlice) {
+            recallSlice(escrow, session, keptQuantity);
+        } else {
+            demoteUnits(escrow, session, keptQuantity);
+        }
+    }
+
+    void demoteUnits(Escrow escrow, Session session, long keptQuantity) {
+        if (getExpectedExclusive(escrow, session) > keptQuantity) {
+            session.getDirectives().addDemotion(escrow.getKey(), keptQuantity);
+            workCounts.recallCount++;
+        }
+    }
+
+    /**
+     * Returns at least {@code quantity} to the pool, from the holders furthest above their targets first. Each gives at least
+     * half of its exclusive part, so that it is asked a logarithmic number of times.
+     *
+     * @return what the holders could not cover
+     */
+    public long refillPool(Escrow escrow, List<Session> holders, long quantity) {
+        List<Session> candidates = new ArrayList<>(holders);
+        candidates.removeIf(holder ->
+                escrow.getExclusive(holder) == 0 || holder.getDirectives().hasRecallOrDemotion(escrow.getKey()));
+        long remaining = quantity;
+        for (Session holder :
+                sortBySurplus(candidates, holder -> escrow.getExclusive(holder) - policy.getTarget(escrow, holder))) {
+            if (remaining <= 0) {
+                break;
+            }
+            long exclusive = escrow.getExclusive(holder);
+            long keptQuantity = Math.clamp(exclusive - remaining, 0, exclusive / 2);
+            lowerExclusive(escrow, holder, keptQuantity);
+            remaining -= exclusive - keptQuantity;
+        }
+        return Math.max(0, remaining);
+    }
+
+    /** Takes {@code quantity} off the holders' standby parts, margins before own goods. Returns what they could not cover. */
+    long recallStandby(Escrow escrow, List<Session> holders, long quantity) {
+        long remaining = recallAbove(
+                escrow,
+                holders,
+                quantity,
+                holder -> Math.max(getExpectedExclusive(escrow, holder), getOwnGoods(escrow, holder)));
+        return recallAbove(escrow, holders, remaining, holder -> getExpectedExclusive(escrow, holder));
+    }
+
+    /** Takes {@code quantity} off the holders' slices, standby parts first. Returns what they could not cover. */
+    public long recallSlices(Escrow escrow, List<Session> holders, long quantity) {
+        return recallAbove(escrow, holders, recallStandby(escrow, holders, quantity), _ -> 0);
+    }
+
+    /** Returns the sessions in descending order of {@code surplus}. */
+    static List<Session> sortBySurplus(List<Session> sessions, ToLongFunction<Session> surplus) {
+        return sessions.stream()
+                .map(session -> new Candidate(session, surplus.applyAsLong(session)))
+                .sorted(Comparator.comparingLong(Candidate::surplus).reversed())
+                .map(Candidate::session)
+                .toList();
+    }
+
+    private long recallAbove(Escrow escrow, List<Session> holders, long quantity, ToLongFunction<Session> floor) {
+        if (quantity <= 0) {
+            return 0;
+        }
+        ToLongFunction<Session> getSurplus = holder -> getExpectedHeld(escrow, holder) - floor.applyAsLong(holder);
+        long remaining = quantity;
+        for (Session holder : sortBySurplus(holders, getSurplus)) {
+            long surplus = getSurplus.applyAsLong(holder);
+            if (remaining <= 0 || surplus <= 0) {
+                break;
+            }
+            if (!isOverdue(escrow, holder)) {
+                long released = Math.clamp(remaining, Math.ceilDiv(surplus, 2), surplus);
+                recallSlice(escrow, holder, getExpectedHeld(escrow, holder) - released);
+                remaining -= released;
+            }
+        }
+        return Math.max(0, remaining);
+    }
+
+    private static long getOwnGoods(Escrow escrow, Session session) {
+        return escrow instanceof Item item ? item.getStock(session) : 0;
+    }
+
+    private static long getKeptQuantity(DirectiveQueue.@Nullable Recall recall) {
+        return recall == null ? Long.MAX_VALUE : recall.keptQuantity();
+    }
+}

@@ -1,0 +1,113 @@
+package com.valmere.escrow.hub.ledger.allocation;
+
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Item;
+import java.util.List;
+
+/**
+ * Reacts to a change of a key with the grants that need no look at other stores, and leaves the rest to the {@link Rebalancer}.
+ */
+public record Refills(
+        Sessions sessions, AllocationPolicy policy, Grants grants, Rebalancer rebalancer, BalanceSlices balanceSlices) {
+    /** Tops up the slice of a store that has just used the key, unless others wait for the pool. */
+    public void refillSlice(Escrow escrow, Session session) {
+        if (escrow instanceof Item item) {
+            refillItem(item, session);
+        } else if (acceptsRefills(escrow)) {
+            balanceSlices.refillSlice(escrow, session);
+        }
+    }
+
+    /** Lets a store sell {@code quantity} units that it has just received or counted: while connected, and in a cut. */
+    public void grantOwnGoods(Item item, Session session, long quantity) {
+        if (acceptsRefills(item)) {
+            long sellable = Math.max(item.getStock(session), item.getHeld(session));
+            grants.grantFromPool(item, session, Math.min(quantity, sellable - item.getExclusive(session)));
+            grants.grantStandby(
+                    item, session, Math.min(item.getStock(session), item.getBalance()) - item.getHeld(session));
+        }
+        requestPassIfPlanned(item);
+    }
+
+    /** Requests a pass, unless all of the item is rationed, which needs none. */
+    public void requestPassIfPlanned(Item item) {
+        if (item.mayHaveStandby() || !policy.isRationed(item)) {
+            rebalancer.requestPass(item);
+        }
+    }
+
+    /** The review of a watched item gives the released units to those that wait for them. Otherwise a pass hands them out. */
+    public void handleRelease(Item item) {
+        if (item.hasFlag(Escrow.Flag.WATCHED)) {
+            rebalancer.markLent(item);
+        } else {
+            requestPassIfPlanned(item);
+        }
+    }
+
+    /** Hands out stock that the hub has added to an item. */
+    public void allocateByPolicy(Item item) {
+        item.setFlag(Escrow.Flag.PINNED, false);
+        long share = policy.getEvenShare(item);
+        for (Session session : sessions.getGrantees()) {
+            grants.grantFromPool(
+                    item, session, share + Math.max(0, item.getStock(session)) - item.getExclusive(session));
+        }
+        requestPassIfPlanned(item);
+    }
+
+    /** Splits {@code quantity}, or as much of it as the pool has, over the live stores. */
+    public void allocateEvenly(Item item, long quantity) {
+        item.setFlag(Escrow.Flag.PINNED, true);
+        List<Session> grantees = sessions.getGrantees();
+        long total = Math.clamp(item.getPool(), 0, quantity);
+        for (int i = 0; i < grantees.size(); i++) {
+            grants.grantFromPool(
+                    item, grantees.get(i), total / grantees.size() + (i < total % grantees.size() ? 1 : 0));
+        }
+    }
+
+    private void refillItem(Item item, Session session) {
+        if (rebalancer.isLent(item)) {
+            requestPassIfPlanned(item);
+        } else if (item.mayHaveStandby()) {
+            rebalancer.requestPassIfLow(item, session);
+        }
+        if (!acceptsRefills(item)) {
+            return;
+        }
+        if (item.getBalance() > item.getTrimBalance()) {
+            item.setTrimBalance(item.getBalance());
+        }
+        boolean isRationed = policy.isRationed(item);
+        if (isRationed && policy.rationing().shouldTrim(item)) {
+            trimRationedSlices(item);
+        }
+        long target = policy.getTarget(item, session);
+        long exclusive = item.getExclusive(session);
+        if (isRationed ? 2 * exclusive < target : Rebalancer.isLow(exclusive, target)) {
+            grants.grantFromPool(item, session, target - exclusive);
+            if (item.getExclusive(session) < target) {
+                requestPassIfPlanned(item);
+            }
+        }
+    }
+
+    private void trimRationedSlices(Item item) {
+        item.setTrimBalance(item.getBalance());
+        for (Session holder : sessions.getHolders(item)) {
+            long target = policy.getTarget(item, holder) + Math.max(0, item.getStock(holder));
+            if (holder.isLive() && item.getHeld(holder) > 2 * target) {
+                grants.recalls().recallSlice(item, holder, target);
+            }
+        }
+    }
+
+    private static boolean acceptsRefills(Escrow escrow) {
+        return !escrow.hasFlag(Escrow.Flag.WATCHED)
+                && !escrow.hasFlag(Escrow.Flag.PARKED)
+                && !escrow.hasFlag(Escrow.Flag.BLOCKED);
+    }
+}

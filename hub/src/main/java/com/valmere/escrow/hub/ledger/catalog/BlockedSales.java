@@ -1,0 +1,48 @@
+package com.valmere.escrow.hub.ledger.catalog;
+
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.BlockedItemSales;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Lists what a reconnecting store has sold of blocked items. A connected store needs no check, because the request
+ * that blocks an item waits for it.
+ */
+public record BlockedSales(Sessions sessions, Catalog catalog, Records records) {
+    /** Compares the blocked items' totals around {@code merger}, which costs the merge of the other keys nothing. */
+    public CommandResult.Builder observeMerge(Report report, Function<Report, CommandResult.Builder> merger) {
+        Session session = sessions.find(report.getStore());
+        if (session == null || report.getIsPartial() || isConnected(session, report)) {
+            return merger.apply(report);
+        }
+        List<Item> items = catalog.listBlockedItems();
+        long[] oldSoldTotals = items.stream().mapToLong(Item::getSold).toArray();
+        long afterPosition = session.getMergedPosition();
+        CommandResult.Builder result = merger.apply(report);
+        for (int i = 0; i < items.size(); i++) {
+            long quantity = items.get(i).getSold() - oldSoldTotals[i];
+            if (quantity > 0) {
+                records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
+                        .setStore(session.getStore())
+                        .setBlockedItemSales(BlockedItemSales.newBuilder()
+                                .setSku(catalog.getLabel(items.get(i)).getSku())
+                                .setQuantity(quantity)
+                                .setAfterPosition(afterPosition)
+                                .setLastPosition(session.getMergedPosition())));
+            }
+        }
+        return result;
+    }
+
+    private static boolean isConnected(Session session, Report report) {
+        return session.getMode() == SessionMode.SESSION_MODE_CONNECTED && session.getEpoch() == report.getEpoch();
+    }
+}

@@ -1,0 +1,190 @@
+package com.valmere.escrow.hub.ledger.catalog;
+
+import com.valmere.escrow.hub.ledger.allocation.AllocationPolicy;
+import com.valmere.escrow.hub.ledger.allocation.Grants;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.ItemLabel;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.Unit;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyList;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The names of the shard's items and which are blocked, and how both reach the stores. Items are never removed. */
+public final class Catalog {
+    private static final int ABSENT = -1;
+
+    private final EscrowTable table;
+    private final Sessions sessions;
+    private final Grants grants;
+    private final AllocationPolicy policy;
+    private final FoundLimitPublisher foundLimits;
+    private final List<ItemLabel> labels = new ArrayList<>();
+    private final Object2IntOpenHashMap<String> indexByCanonicalSku = new Object2IntOpenHashMap<>();
+    private final LongSortedSet blockedKeys = new LongAVLTreeSet();
+    private boolean hasEverBlocked;
+
+    public Catalog(EscrowTable table, Sessions sessions, Grants grants, FoundLimitPublisher foundLimits) {
+        this.table = table;
+        this.sessions = sessions;
+        this.grants = grants;
+        this.policy = grants.policy();
+        this.foundLimits = foundLimits;
+    }
+
+    public @Nullable Item findItem(String sku) {
+        int index = indexByCanonicalSku.getOrDefault(Skus.canonicalize(sku), ABSENT);
+        return index == ABSENT ? null : table.getItem(index);
+    }
+
+    public ItemLabel getLabel(Item item) {
+        return labels.get(item.getIndex());
+    }
+
+    /** Replaces an item's label with one that has the same sku. */
+    void setLabel(Item item, ItemLabel label) {
+        labels.set(item.getIndex(), label);
+        item.setFlag(Escrow.Flag.WEIGHED, label.getUnit() == Unit.UNIT_GRAM);
+    }
+
+    /** Adds an item without stock. The same command must call {@link #publishItems}. */
+    Item addItem(ItemLabel label) {
+        addLabel(label);
+        Item item = table.addItem();
+        setLabel(item, label);
+        return item;
+    }
+
+    /** Sends the items from {@code firstIndex} on to every live store, each with an even share of its stock. */
+    void publishItems(int firstIndex) {
+        int endIndex = table.getItemCount();
+        List<Session> grantees = sessions.getGrantees();
+        for (int index = firstIndex; index < endIndex; index++) {
+            Item item = table.getItem(index);
+            item.setInitialShare(policy.getEvenShare(item), grantees.size());
+            spreadExtraUnits(item, grantees);
+            item.setTrimBalance(item.getBalance());
+        }
+        for (Session session : grantees) {
+            session.getSharedItems().set(firstIndex, endIndex);
+            session.getDirectives().addCatalogPages(firstIndex, endIndex);
+        }
+        foundLimits.publishRange(firstIndex, endIndex);
+    }
+
+    /** Gives the remainder of an even split to consecutive stores, which differ from item to item. */
+    private void spreadExtraUnits(Item item, List<Session> grantees) {
+        int count = Math.min(policy.getExtraUnitCount(item), grantees.size());
+        if (count > 0) {
+            int firstIndex = Math.floorMod(HashCommon.murmurHash3(item.getKey()), grantees.size());
+            int lastIndex = (firstIndex + count - 1) % grantees.size();
+            item.setExtraUnitStores(
+                    grantees.get(firstIndex).getStore(), grantees.get(lastIndex).getStore(), count);
+        }
+    }
+
+    /** Sends a store that begins an epoch the items that it lacks, and the blocked items. */
+    public void catchUp(Session session, int storeCatalogSize) {
+        session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
+        if (hasEverBlocked) {
+            sendBlockedItems(session);
+        }
+        for (int index = storeCatalogSize; index < table.getItemCount(); index++) {
+            Item item = table.getItem(index);
+            long share = policy.getEvenShare(item);
+            if (share == 0 || item.hasFlag(Escrow.Flag.WATCHED) || item.getHeld(session) > 0) {
+                continue;
+            }
+            // The initial share takes no memory, so prefer it while it is still about the right size.
+            long initialShare = item.getInitialShare(session);
+            boolean fits = initialShare <= Math.min(2 * share, grants.getGrantable(item, session, 0))
+                    && share <= 2 * initialShare;
+            if (fits && !item.hasCell(session)) {
+                item.addInitialShare(session);
+            } else {
+                grants.grantFromPool(item, session, share);
+            }
+        }
+    }
+
+    /** Returns the skus of the items with indexes in {@code [firstIndex, endIndex)}. */
+    public CatalogPage.Builder createPage(int firstIndex, int endIndex) {
+        CatalogPage.Builder page = CatalogPage.newBuilder().setFirstIndex(firstIndex);
+        labels.subList(firstIndex, endIndex).forEach(label -> page.addSkus(label.getSku()));
+        return page;
+    }
+
+    /** Returns a page with the initial shares that {@code session} received. */
+    public CatalogPage.Builder createPage(int firstIndex, int endIndex, Session session) {
+        CatalogPage.Builder page = createPage(firstIndex, endIndex);
+        for (int index = firstIndex; index < endIndex; index++) {
+            page.addSlices(
+                    session.getSharedItems().get(index) ? table.getItem(index).getInitialShare(session) : 0);
+        }
+        return page;
+    }
+
+    void setBlocked(Item item, boolean isBlocked) {
+        boolean hasChanged = isBlocked ? blockedKeys.add(item.getKey()) : blockedKeys.remove(item.getKey());
+        if (hasChanged) {
+            item.setFlag(Escrow.Flag.BLOCKED, isBlocked);
+            hasEverBlocked = true;
+            sessions.getGrantees().forEach(session -> sendBlockChange(session, item));
+            sessions.getAll().forEach(Session::missDirectiveIfPartitioned);
+        }
+    }
+
+    List<Item> listBlockedItems() {
+        return blockedKeys.longStream().mapToObj(key -> (Item) table.get(key)).toList();
+    }
+
+    /** A store of version 1 understands only the whole list. */
+    private void sendBlockChange(Session session, Item item) {
+        KeyList keys = KeyList.newBuilder().addKeys(item.getKey()).build();
+        if (!session.hasStockRecords()) {
+            sendBlockedItems(session);
+        } else if (item.hasFlag(Escrow.Flag.BLOCKED)) {
+            session.getDirectives().add(Directive.newBuilder().setBlock(keys));
+        } else {
+            session.getDirectives().add(Directive.newBuilder().setUnblock(keys));
+        }
+    }
+
+    private void sendBlockedItems(Session session) {
+        session.getDirectives().add(Directive.newBuilder().setBlockedItems(getBlockedItems()));
+    }
+
+    private KeyList getBlockedItems() {
+        return KeyList.newBuilder().addAllKeys(blockedKeys).build();
+    }
+
+    private void addLabel(ItemLabel label) {
+        indexByCanonicalSku.put(Skus.canonicalize(label.getSku()), labels.size());
+        labels.add(label);
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        image.addAllItemLabels(labels);
+        if (hasEverBlocked) {
+            image.setBlockedItems(getBlockedItems());
+        }
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        image.getItemLabelsList().forEach(this::addLabel);
+        hasEverBlocked = image.hasBlockedItems();
+        blockedKeys.addAll(image.getBlockedItems().getKeysList());
+    }
+}

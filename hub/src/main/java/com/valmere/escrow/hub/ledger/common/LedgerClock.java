@@ -1,0 +1,66 @@
+package com.valmere.escrow.hub.ledger.common;
+
+import com.valmere.escrow.hub.wire.ClockImage;
+
+/** The shard's notions of time, all taken from commands. */
+public final class LedgerClock {
+    /** A longer step between two commands is taken for a clock jump. */
+    private static final long MAX_STEP_MS = 3_600_000;
+
+    private long ledgerIndex;
+    private long wallTimeMs;
+    private long previousWallTimeMs;
+    private long elapsedMs;
+    private long tickCount;
+
+    public void advance(long index, long commandTimeMs) {
+        elapsedMs += Math.clamp(commandTimeMs - wallTimeMs, 0, MAX_STEP_MS);
+        previousWallTimeMs = wallTimeMs;
+        wallTimeMs = commandTimeMs;
+        ledgerIndex = index;
+    }
+
+    public void countTick() {
+        tickCount++;
+    }
+
+    /** Returns the Raft index of the last command. */
+    public long getLedgerIndex() {
+        return ledgerIndex;
+    }
+
+    public long getWallTimeMs() {
+        return wallTimeMs;
+    }
+
+    /** Returns the time of the command before the one that is being applied. */
+    public long getPreviousWallTimeMs() {
+        return previousWallTimeMs;
+    }
+
+    /** Returns a time that never goes back, for ageing demand and peak balances. */
+    public long getElapsedMs() {
+        return elapsedMs;
+    }
+
+    /** Returns the number of ticks, which pass only while a borrow or an adjustment waits. */
+    public long getTickCount() {
+        return tickCount;
+    }
+
+    public ClockImage toImage() {
+        return ClockImage.newBuilder()
+                .setLedgerIndex(ledgerIndex)
+                .setWallTimeMs(wallTimeMs)
+                .setElapsedMs(elapsedMs)
+                .setTickCount(tickCount)
+                .build();
+    }
+
+    public void restore(ClockImage image) {
+        ledgerIndex = image.getLedgerIndex();
+        wallTimeMs = image.getWallTimeMs();
+        elapsedMs = image.getElapsedMs();
+        tickCount = image.getTickCount();
+    }
+}

@@ -1,0 +1,179 @@
+package com.valmere.escrow.hub.ledger.records;
+
+import static com.valmere.escrow.hub.ledger.records.OpenActions.getState;
+import static com.valmere.escrow.hub.ledger.records.OpenActions.isDone;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.session.StoreQuotas;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordList;
+import com.valmere.escrow.hub.recordfile.RecordTable;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.hub.wire.UpdateAction;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated outbox. Every action is in the record file, and {@link OpenActions} has the current state of some. */
+public final class ExternalActions {
+    private final RecordIds ids;
+    private final Sessions sessions;
+    private final Restores restores;
+    private final LedgerClock clock;
+    private final Settings settings;
+    private final RecordList<ExternalAction> actions;
+    private final RecordTable<Tick> knownCharges;
+    private final OpenActions openActions;
+
+    ExternalActions(
+            RecordFile file,
+            RecordIds ids,
+            Sessions sessions,
+            Restores restores,
+            LedgerClock clock,
+            Settings settings) {
+        this.settings = settings;
+        this.restores = restores;
+        this.sessions = sessions;
+        this.ids = ids;
+        this.clock = clock;
+        this.actions = new RecordList<>(file, "actions", ExternalAction.parser());
+        this.knownCharges = new RecordTable<>(file, "charges", Tick.parser());
+        this.openActions = new OpenActions(actions, ids, this::reviseBackedUpAction);
+    }
+
+    public OpenActions getOpenActions() {
+        return openActions;
+    }
+
+    public long getNextId() {
+        return ids.getId(actions.getSize());
+    }
+
+    /** Ignores a charge that {@code store} has handed over before, at any position and from any copy of its log. */
+    public void addChargeOnce(int store, SupplierCharge charge) {
+        String key = settings.isVersion1()
+                ? store + "/" + charge.getPosition()
+                : store + "\n" + charge.getTill() + "\n" + charge.getSequence() + "\n" + charge.getSupplier() + "\n"
+                        + charge.getAmount();
+        if (settings.isVersion1() || knownCharges.find(key) == null) {
+            addAction(ExternalAction.newBuilder()
+                    .setStore(store)
+                    .setSupplierCharge(charge)
+                    .setHasIdentityKey(!settings.isVersion1()));
+            knownCharges.put(key, Tick.getDefaultInstance());
+        }
+    }
+
+    /** Version 1 remembered a charge by its position. */
+    public boolean hasVersion1Charge(int store, long position) {
+        return knownCharges.find(store + "/" + position) != null;
+    }
+
+    public @Nullable ExternalAction findAction(long id) {
+        ExternalAction open = openActions.findAction(id);
+        return open != null
+                ? open
+                : actions.readRange(ids.getIndexAfter(id - 1), 1).stream()
+                        .filter(action -> action.getId() == id)
+                        .findAny()
+                        .orElse(null);
+    }
+
+    /** Returns up to {@code limit} actions that follow {@code afterId}, and match each filter that is given. */
+    public List<ExternalAction> listActions(
+            long afterId, @Nullable State state, @Nullable Boolean isResolved, int limit) {
+        Predicate<ExternalAction> filter = action -> (state == null || getState(action) == state)
+                && (isResolved == null || action.getProgress().getIsResolved() == isResolved);
+        // Memory has every action in this state before scanIndex.
+        long scanIndex = state == null || state == State.STATE_DONE
+                ? 0
+                : state == State.STATE_PENDING ? openActions.getFirstUnloadedIndex() : actions.getSize();
+        List<ExternalAction> found = new ArrayList<>(openActions
+                .streamActionsAfter(afterId)
+                .takeWhile(action -> action.getId() < ids.getId(scanIndex))
+                .filter(filter)
+                .limit(limit)
+                .toList());
+        for (long index = Math.max(scanIndex, ids.getIndexAfter(afterId));
+                index < actions.getSize() && found.size() < limit; ) {
+            int count = Math.max(limit - found.size(), RecordList.PAGE_SIZE);
+            actions.readRange(index, count).stream()
+                    .map(openActions::getCurrentVersion)
+                    .filter(filter)
+                    .limit(limit - found.size())
+                    .forEach(found::add);
+            index += count;
+        }
+        return found;
+    }
+
+    void addAction(ExternalAction.Builder builder) {
+        ExternalAction action = restores.reviseNewAction(builder.setId(getNextId())
+                .setRecordedAtMs(clock.getWallTimeMs())
+                .build());
+        openActions.addAction(action, actions.getSize());
+        actions.add(action);
+        chargeStore(action, 1);
+    }
+
+    public CommandResult.Builder updateAction(UpdateAction update) {
+        ExternalAction action = findAction(update.getId());
+        if (action == null) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (action.getRevision() != update.getExpectedRevision()) {
+            return Results.ofConflict("action " + update.getId() + " is at revision " + action.getRevision());
+        }
+        if (getState(action) == State.STATE_PENDING && openActions.findAction(action.getId()) == null) {
+            return Results.ofConflict("action " + update.getId() + " waits for earlier actions");
+        }
+        ExternalAction updated = action.toBuilder()
+                .setRevision(action.getRevision() + 1)
+                .setProgress(update.getProgress())
+                .build();
+        chargeStore(action, -1);
+        chargeStore(updated, 1);
+        openActions.replaceAction(action, updated);
+        return Results.ofOk();
+    }
+
+    /** Applies a restore to the actions in memory. The others get it when they are loaded. */
+    public void reviseBackedUpActions() {
+        openActions.reviseActions();
+    }
+
+    private ExternalAction reviseBackedUpAction(ExternalAction action) {
+        ExternalAction revised = restores.reviseBackedUpAction(action);
+        chargeStore(action, -1);
+        chargeStore(revised, 1);
+        return revised;
+    }
+
+    /** An unloaded action counts too, because it stays in memory if it fails. */
+    private void chargeStore(ExternalAction action, int sign) {
+        if (!isDone(action)) {
+            sessions.get(action.getStore()).chargeMemory(sign * StoreQuotas.getSizeBytes(action));
+        }
+    }
+
+    void saveTo(LedgerImage.Builder image) {
+        image.setActionPageCount(actions.getPageCount()).addAllActions(actions.getTail());
+        openActions.saveTo(image);
+    }
+
+    void restoreFrom(LedgerImage image) {
+        actions.restore(image.getActionPageCount(), image.getActionsList());
+        openActions.restoreFrom(image);
+    }
+}

@@ -1,0 +1,94 @@
+package com.valmere.escrow.hub.ledger.records;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.session.Restores;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.recordfile.RecordFile;
+import com.valmere.escrow.hub.recordfile.RecordList;
+import com.valmere.escrow.hub.wire.Compensation;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.FeedEntry;
+import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.hub.wire.LedgerImage;
+
+/** What the shard has decided, and keeps for ever: compensations, discrepancies, the feed, and the outbox. */
+public final class Records {
+    public final RecordFile file;
+    public final RecordIds ids;
+    public final RecordList<Compensation> compensations;
+    public final RecordList<FeedEntry> feedEntries;
+    public final RecordList<LedgerDiscrepancy> discrepancies;
+    public final ExternalActions actions;
+
+    private final LedgerClock clock;
+    private final Settings settings;
+
+    public Records(
+            RecordFile file,
+            RecordIds ids,
+            Sessions sessions,
+            Restores restores,
+            LedgerClock clock,
+            Settings settings) {
+        this.file = file;
+        this.ids = ids;
+        this.clock = clock;
+        this.settings = settings;
+        compensations = new RecordList<>(file, "compensations", Compensation.parser());
+        feedEntries = new RecordList<>(file, "feed", FeedEntry.parser());
+        discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
+        actions = new ExternalActions(file, ids, sessions, restores, clock, settings);
+    }
+
+    public void addCompensation(Compensation.Builder builder) {
+        Compensation compensation = builder.setId(ids.getId(compensations.getSize()))
+                .setRecordedAtMs(clock.getWallTimeMs())
+                .build();
+        compensations.add(compensation);
+        addFeedEntry(FeedEntry.newBuilder().setCompensation(compensation));
+        if (settings.getValues().getSendsCompensationNotices()) {
+            actions.addAction(ExternalAction.newBuilder()
+                    .setStore(compensation.getStore())
+                    .setCompensationNotice(compensation));
+        }
+    }
+
+    public void addDiscrepancy(LedgerDiscrepancy.Builder discrepancy) {
+        discrepancies.add(discrepancy.setRecordedAtMs(clock.getWallTimeMs()).build());
+    }
+
+    public void addFeedEntry(FeedEntry.Builder entry) {
+        feedEntries.add(entry.setId(ids.getId(feedEntries.getSize()))
+                .setRecordedAtMs(clock.getWallTimeMs())
+                .build());
+    }
+
+    public void addImport(FeedEntry.AppliedImport.Subject subject, int rowCount, long totalQuantity) {
+        if (rowCount > 0) {
+            addFeedEntry(FeedEntry.newBuilder()
+                    .setAppliedImport(FeedEntry.AppliedImport.newBuilder()
+                            .setSubject(subject)
+                            .setRowCount(rowCount)
+                            .setTotalQuantity(totalQuantity)));
+        }
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        image.setRecordFile(file.captureImage())
+                .setCompensationPageCount(compensations.getPageCount())
+                .addAllCompensations(compensations.getTail())
+                .setDiscrepancyPageCount(discrepancies.getPageCount())
+                .addAllDiscrepancies(discrepancies.getTail())
+                .setFeedPageCount(feedEntries.getPageCount())
+                .addAllFeedEntries(feedEntries.getTail());
+        actions.saveTo(image);
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        compensations.restore(image.getCompensationPageCount(), image.getCompensationsList());
+        feedEntries.restore(image.getFeedPageCount(), image.getFeedEntriesList());
+        discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
+        actions.restoreFrom(image);
+    }
+}

@@ -1,0 +1,247 @@
+package com.valmere.escrow.hub.ledger.session;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.wire.PendingDirective;
+import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.ShortageCause;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directives that one store has not acknowledged, in number order.
+ *
+ * <p>Entries of one kind share a directive, which stays open until the end of the command. While {@code mustKeepOrder} is
+ * true, only consecutive entries do.
+ */
+public final class DirectiveQueue {
+    private static final int MAX_ENTRY_COUNT = 2_048;
+
+    /** The latest unacknowledged recall or demotion of a key. */
+    public record Recall(long keptQuantity, long directiveNumber, long tick) {}
+
+    private static final class OpenDirective {
+        final Directive.Builder builder = Directive.newBuilder();
+        int entryCount;
+    }
+
+    private final LedgerClock clock;
+    private final BooleanSupplier mustKeepOrder;
+    private final Runnable onDirectiveAdded;
+    private final ArrayDeque<PendingDirective> pending = new ArrayDeque<>();
+    private final List<OpenDirective> openDirectives = new ArrayList<>();
+    private final Long2ObjectOpenHashMap<Recall> recalls = new Long2ObjectOpenHashMap<>(0);
+    private final Long2ObjectOpenHashMap<Recall> demotions = new Long2ObjectOpenHashMap<>(0);
+    private long appliedNumber;
+
+    DirectiveQueue(LedgerClock clock, BooleanSupplier mustKeepOrder, Runnable onDirectiveAdded) {
+        this.clock = clock;
+        this.mustKeepOrder = mustKeepOrder;
+        this.onDirectiveAdded = onDirectiveAdded;
+    }
+
+    public long getAppliedNumber() {
+        return appliedNumber;
+    }
+
+    public long getLastNumber() {
+        return appliedNumber + pending.size() + openDirectives.size();
+    }
+
+    /** Returns the directives that earlier commands issued. */
+    public Collection<PendingDirective> getPending() {
+        return pending;
+    }
+
+    public @Nullable Recall findRecall(long key) {
+        return recalls.get(key);
+    }
+
+    public @Nullable Recall findDemotion(long key) {
+        return demotions.get(key);
+    }
+
+    public boolean hasRecallOrDemotion(long key) {
+        return recalls.containsKey(key) || demotions.containsKey(key);
+    }
+
+    public void addGrant(long key, long quantity) {
+        addEntry(Directive.KindCase.GRANT).getGrantBuilder().addKeys(key).addQuantities(quantity);
+    }
+
+    public void addStandbyGrant(long key, long quantity) {
+        addEntry(Directive.KindCase.STANDBY_GRANT)
+                .getStandbyGrantBuilder()
+                .addKeys(key)
+                .addQuantities(quantity);
+    }
+
+    public void addPromotion(long key, long quantity) {
+        addEntry(Directive.KindCase.PROMOTION)
+                .getPromotionBuilder()
+                .addKeys(key)
+                .addQuantities(quantity);
+    }
+
+    public void addRecall(long key, long keptQuantity) {
+        Directive.Builder directive = addEntry(Directive.KindCase.RECALL);
+        directive.getRecallBuilder().addKeys(key).addQuantities(keptQuantity);
+        recalls.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
+    }
+
+    public void addDemotion(long key, long keptQuantity) {
+        Directive.Builder directive = addEntry(Directive.KindCase.DEMOTION);
+        directive.getDemotionBuilder().addKeys(key).addQuantities(keptQuantity);
+        demotions.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
+    }
+
+    public void addDenial(long key, long availableQuantity, long balance, ShortageCause cause) {
+        Directive.Builder directive =
+                addEntry(open -> open.hasDenial() && open.getCause() == cause).setCause(cause);
+        directive.getDenialBuilder().addKeys(key).addQuantities(availableQuantity);
+        if (cause != ShortageCause.SHORTAGE_CAUSE_UNSPECIFIED) {
+            directive.addDenialBalances(balance);
+        }
+    }
+
+    public void addSoldOut(long key, ShortageCause cause) {
+        addEntry(open -> open.hasSoldOut() && open.getCause() == cause)
+                .setCause(cause)
+                .getSoldOutBuilder()
+                .addKeys(key);
+    }
+
+    public void addLiftSoldOut(long key) {
+        addEntry(Directive.KindCase.LIFT_SOLD_OUT).getLiftSoldOutBuilder().addKeys(key);
+    }
+
+    public void addRecordCorrection(long key, long position, long stockChange, long foundChange) {
+        addEntry(open -> open.hasRecordCorrections()
+                        && open.getRecordCorrectionsOrBuilder().getPosition() == position)
+                .getRecordCorrectionsBuilder()
+                .setPosition(position)
+                .addKeys(key)
+                .addStockChanges(stockChange)
+                .addFoundChanges(foundChange);
+    }
+
+    /** Adds the items with indexes in {@code [firstIndex, endIndex)}. */
+    public void addCatalogPages(int firstIndex, int endIndex) {
+        closeDirectives();
+        for (int index = firstIndex; index < endIndex; index += MAX_ENTRY_COUNT) {
+            add(
+                    Directive.newBuilder()
+                            .setCatalogPage(CatalogPage.newBuilder().setFirstIndex(index)),
+                    PendingDirective.newBuilder().setCatalogPageSize(Math.min(MAX_ENTRY_COUNT, endIndex - index)));
+        }
+    }
+
+    /** Adds the found limits of the items with indexes in {@code [firstIndex, endIndex)}. */
+    public void addFoundLimitPages(int firstIndex, int endIndex) {
+        for (int index = firstIndex; index < endIndex; index += MAX_ENTRY_COUNT) {
+            Directive.Builder directive = Directive.newBuilder();
+            directive.getFoundLimitsBuilder().setFirstIndex(index);
+            add(
+                    directive,
+                    PendingDirective.newBuilder().setFoundLimitCount(Math.min(MAX_ENTRY_COUNT, endIndex - index)));
+        }
+    }
+
+    public void add(Directive.Builder directive) {
+        add(directive, PendingDirective.newBuilder());
+    }
+
+    void closeDirectives() {
+        openDirectives.forEach(open -> enqueue(open.builder, PendingDirective.newBuilder()));
+        openDirectives.clear();
+    }
+
+    /** Removes and returns the directives up to {@code number}, which the store has applied. */
+    public List<Directive> acknowledge(long number) {
+        List<Directive> applied = new ArrayList<>();
+        for (; appliedNumber < number; appliedNumber++) {
+            Directive directive = pending.removeFirst().getDirective();
+            applied.add(directive);
+            removeAcknowledged(recalls, directive.getRecall(), number);
+            removeAcknowledged(demotions, directive.getDemotion(), number);
+        }
+        return applied;
+    }
+
+    /** Removes and returns every pending directive. Their numbers are used again. */
+    public List<PendingDirective> cancelAll() {
+        closeDirectives();
+        List<PendingDirective> cancelled = List.copyOf(pending);
+        pending.clear();
+        recalls.clear();
+        demotions.clear();
+        return cancelled;
+    }
+
+    public void restore(long restoredAppliedNumber, List<PendingDirective> directives) {
+        appliedNumber = restoredAppliedNumber;
+        pending.addAll(directives);
+        for (PendingDirective directive : directives) {
+            restoreRecalls(recalls, directive.getDirective().getRecall(), directive);
+            restoreRecalls(demotions, directive.getDirective().getDemotion(), directive);
+        }
+    }
+
+    private static void removeAcknowledged(Long2ObjectMap<Recall> recallByKey, KeyQuantities entries, long number) {
+        for (int i = 0; i < entries.getKeysCount(); i++) {
+            Recall recall = recallByKey.get(entries.getKeys(i));
+            if (recall != null && recall.directiveNumber() <= number) {
+                recallByKey.remove(entries.getKeys(i));
+            }
+        }
+    }
+
+    private static void restoreRecalls(
+            Long2ObjectMap<Recall> recallByKey, KeyQuantities entries, PendingDirective directive) {
+        long number = directive.getDirective().getNumber();
+        for (int i = 0; i < entries.getKeysCount(); i++) {
+            recallByKey.put(entries.getKeys(i), new Recall(entries.getQuantities(i), number, directive.getTick()));
+        }
+    }
+
+    private Directive.Builder addEntry(Directive.KindCase kind) {
+        return addEntry(open -> open.getKindCase() == kind);
+    }
+
+    private Directive.Builder addEntry(Predicate<Directive.Builder> acceptsEntry) {
+        int firstIndex = mustKeepOrder.getAsBoolean() ? Math.max(0, openDirectives.size() - 1) : 0;
+        for (int index = openDirectives.size() - 1; index >= firstIndex; index--) {
+            OpenDirective open = openDirectives.get(index);
+            if (open.entryCount < MAX_ENTRY_COUNT && acceptsEntry.test(open.builder)) {
+                open.entryCount++;
+                return open.builder;
+            }
+        }
+        OpenDirective open = new OpenDirective();
+        open.entryCount = 1;
+        openDirectives.add(open);
+        onDirectiveAdded.run();
+        return open.builder.setNumber(getLastNumber());
+    }
+
+    private void add(Directive.Builder directive, PendingDirective.Builder envelope) {
+        closeDirectives();
+        enqueue(directive.setNumber(getLastNumber() + 1), envelope);
+        onDirectiveAdded.run();
+    }
+
+    private void enqueue(Directive.Builder directive, PendingDirective.Builder envelope) {
+        pending.addLast(envelope.setDirective(directive)
+                .setLedgerIndex(clock.getLedgerIndex())
+                .setTick(clock.getTickCount())
+                .build());
+    }
+}

@@ -1,0 +1,39 @@
+package com.valmere.escrow.hub.ledger.session;
+
+import com.valmere.escrow.protocol.wire.StoreSeed;
+
+/** Divides a store's positions and epochs into ranges, so that each rebuild starts above all that came before. */
+public final class Generations {
+    /** A store would need 950 years at its peak rate to use this many positions, or 30 years of an epoch a second. */
+    private static final long POSITIONS_PER_GENERATION = 1_000_000_000_000L;
+
+    private static final long EPOCHS_PER_GENERATION = 1_000_000_000L;
+
+    private Generations() {}
+
+    /** Returns the start of the first generation after those of {@code position} and {@code epoch}. */
+    public static StoreSeed.Builder createNextSeed(long position, long epoch) {
+        long generation = 1 + Math.max(getGeneration(position), epoch / EPOCHS_PER_GENERATION);
+        return StoreSeed.newBuilder()
+                .setPosition(generation * POSITIONS_PER_GENERATION)
+                .setEpoch(generation * EPOCHS_PER_GENERATION);
+    }
+
+    /** Returns whether {@code epoch} is one that a fence or a seed has set, and in which no store has connected. */
+    public static boolean isFencedEpoch(long epoch) {
+        return epoch > 0 && epoch % EPOCHS_PER_GENERATION == 0;
+    }
+
+    /** Returns whether {@code position} precedes a generation's first event. A rebuild leaves a session there. */
+    public static boolean isGenerationStart(long position) {
+        return position % POSITIONS_PER_GENERATION == 0;
+    }
+
+    public static boolean isSameGeneration(long position, long otherPosition) {
+        return getGeneration(position) == getGeneration(otherPosition);
+    }
+
+    public static long getGeneration(long position) {
+        return position / POSITIONS_PER_GENERATION;
+    }
+}

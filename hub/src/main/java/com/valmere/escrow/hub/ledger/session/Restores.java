@@ -1,0 +1,167 @@
+package com.valmere.escrow.hub.ledger.session;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.wire.ActionProgress;
+import com.valmere.escrow.hub.wire.ActionProgress.State;
+import com.valmere.escrow.hub.wire.ExternalAction;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.RestoreImage;
+import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Remembers the shard's latest restore from a backup, and decides which external actions the <em>lost ledger</em>, the
+ * one that ran from the backup until the loss, may have sent.
+ *
+ * <p>A restore expires every session. A store is <em>replaying</em> until its next epoch begins: what the shard merges
+ * of it until then, the lost ledger may have merged too. A store releases its queued charges only after that epoch's
+ * first report, so those of the outage are not affected.
+ */
+public final class Restores {
+    private static final String DETAIL = "the hubs were restored from a backup, and may have sent it before";
+    private static final long REPLAYING = Long.MAX_VALUE;
+    private static final long MAX_CLOCK_ERROR_MS = 7 * 24 * 3_600_000L;
+
+    private final Sessions sessions;
+    private final LedgerClock clock;
+
+    /** The first epoch since the restore of each store, or {@link #REPLAYING}. */
+    private final SortedMap<Integer, Long> firstEpochByStore = new TreeMap<>();
+
+    private long recordedAtMs;
+    private long backupTimeMs;
+    private long endActionId;
+    private boolean isBackupVersion1;
+
+    public Restores(Sessions sessions, LedgerClock clock) {
+        this.sessions = sessions;
+        this.clock = clock;
+    }
+
+    public boolean hasRestore() {
+        return recordedAtMs != 0 || !firstEpochByStore.isEmpty();
+    }
+
+    /** Every trusted node reports the same restore. A record from the future shows a wrong clock, and covers nothing. */
+    public boolean isRecorded(long trustedAtMs) {
+        return trustedAtMs <= recordedAtMs && recordedAtMs <= clock.getWallTimeMs();
+    }
+
+    /** The current command must be the first since the backup, whose actions have ids below {@code nextActionId}. */
+    public void recordRestore(long nextActionId, boolean isVersion1) {
+        // A store that still replays an earlier restore has charges from as early as that backup.
+        if (sessions.getAll().stream().noneMatch(session -> !session.isRetired() && isReplaying(session.getStore()))) {
+            backupTimeMs = clock.getPreviousWallTimeMs();
+            isBackupVersion1 = isVersion1;
+        }
+        recordedAtMs = clock.getWallTimeMs();
+        endActionId = nextActionId;
+        firstEpochByStore.clear();
+    }
+
+    /** Covers hubs whose disks were all rolled back in place, which no node can detect. */
+    public void beginReplayIfRolledBack(Report report) {
+        Session session = sessions.find(report.getStore());
+        if (session != null && report.getAcknowledgedPosition() > session.getMergedPosition()) {
+            firstEpochByStore.put(session.getStore(), REPLAYING);
+        }
+    }
+
+    public void finishReplayIfLive(int store) {
+        Session session = sessions.find(store);
+        if (session != null && session.isLive() && isReplaying(store)) {
+            firstEpochByStore.put(store, session.getEpoch());
+        }
+    }
+
+    /** Returns a new {@code action} with what the lost ledger may have done, if it can have had the same one. */
+    public ExternalAction reviseNewAction(ExternalAction action) {
+        if (action.hasSupplierCharge()) {
+            // The two versions derive a charge's key differently, and the lost ledger may have used either.
+            ActionProgress progress =
+                    isBackupVersion1 ? markInDoubt(action.getProgress()) : openLostAttempt(action.getProgress());
+            return mayHaveBeenSent(action.getStore(), action.getSupplierCharge())
+                    ? action.toBuilder().setProgress(progress).build()
+                    : action;
+        }
+        // The lost ledger's notice of the same overrun had another idempotency key, so no receiver can deduplicate it.
+        return action.getCompensationNotice().getEpoch() <= getFirstEpoch(action.getStore())
+                ? action.toBuilder()
+                        .setProgress(markInDoubt(action.getProgress()))
+                        .build()
+                : action;
+    }
+
+    /** Returns {@code action} with what the lost ledger may have done to it, if it is unfinished in the backup. */
+    public ExternalAction reviseBackedUpAction(ExternalAction action) {
+        ActionProgress progress = action.getProgress();
+        boolean isPending = progress.getState() == State.STATE_PENDING;
+        // An operator may have retried a failed action.
+        boolean isFailed = progress.getState() == State.STATE_FAILED && !progress.getIsResolved();
+        if (action.getId() >= endActionId || !(isPending || isFailed)) {
+            return action;
+        }
+        return action.toBuilder()
+                .setRevision(action.getRevision() + 1)
+                .setProgress(isPending ? openLostAttempt(progress) : markInDoubt(progress))
+                .build();
+    }
+
+    /** A disk may be salvaged long after its store has stopped replaying. */
+    private boolean mayHaveBeenSent(int store, SupplierCharge charge) {
+        long recordTimeMs = charge.getSalvagedRecordTimeMs();
+        boolean precedesRestore =
+                recordedAtMs != 0 && recordTimeMs != 0 && recordTimeMs <= recordedAtMs + MAX_CLOCK_ERROR_MS;
+        return (isReplaying(store) || precedesRestore) && !charge.getIsQueued();
+    }
+
+    /** Dates the attempt at the backup, so the outbox repeats it only if the receiver remembers keys for that long. */
+    private ActionProgress openLostAttempt(ActionProgress progress) {
+        return progress.getIsAttemptOpen()
+                ? progress
+                : progress.toBuilder()
+                        .setIsAttemptOpen(true)
+                        .setFirstAttemptAtMs(backupTimeMs)
+                        .setDetail(DETAIL)
+                        .build();
+    }
+
+    private static ActionProgress markInDoubt(ActionProgress progress) {
+        return progress.toBuilder()
+                .setState(State.STATE_IN_DOUBT)
+                .setDetail(DETAIL)
+                .build();
+    }
+
+    public boolean isReplaying(int store) {
+        return getFirstEpoch(store) == REPLAYING;
+    }
+
+    private long getFirstEpoch(int store) {
+        return firstEpochByStore.getOrDefault(store, recordedAtMs == 0 ? 0 : REPLAYING);
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        if (hasRestore()) {
+            RestoreImage.Builder restore = image.getRestoreBuilder()
+                    .setRecordedAtMs(recordedAtMs)
+                    .setBackupTimeMs(backupTimeMs)
+                    .setIsBackupVersion1(isBackupVersion1)
+                    .setEndActionId(endActionId);
+            firstEpochByStore.forEach((store, epoch) -> restore.addFirstEpochs(
+                    SessionEpoch.newBuilder().setStore(store).setEpoch(epoch)));
+        }
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        RestoreImage restore = image.getRestore();
+        recordedAtMs = restore.getRecordedAtMs();
+        backupTimeMs = restore.getBackupTimeMs();
+        endActionId = restore.getEndActionId();
+        isBackupVersion1 = restore.getIsBackupVersion1();
+        restore.getFirstEpochsList().forEach(first -> firstEpochByStore.put(first.getStore(), first.getEpoch()));
+    }
+}

@@ -1,0 +1,391 @@
+package com.valmere.escrow.hub.ledger.session;
+
+import com.google.protobuf.UnsafeByteOperations;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.Holder;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.SessionImage;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SessionMode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The shard's record of one store. Its legal transitions are:
+ *
+ * <pre>
+ * any                    -> RECOVERY     {@link #beginEpoch}: the first complete report of a higher epoch
+ * RECOVERY               -> CONNECTED    {@link #finishRecoveryIfSettled}
+ * RECOVERY or CONNECTED  -> PARTITIONED  {@link #expire}: the leader's session timeout
+ * </pre>
+ *
+ * A session starts PARTITIONED in epoch 0. It is <em>live</em> in the other two modes.
+ */
+public final class Session implements Holder {
+    private final int store;
+    private final DirectiveQueue directives;
+    private final LongConsumer sizeListener;
+    private final BitSet sharedItems = new BitSet();
+    private final BitSet recountItems = new BitSet();
+    private final StagedFragments fragments = new StagedFragments(this::addRetainedSize);
+    private final List<Report> stagedReports = new ArrayList<>();
+
+    private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
+    private long epoch;
+    private long mergedPosition;
+    private int cursorFingerprint;
+    private long cursorTimeMs;
+    private long lastFenceDirective;
+    private long partitionedAtMs;
+    private long firstConnectedAtMs;
+    private boolean hasStockRecords;
+    private int firstStaleFoundLimit;
+    private boolean isReclaimable;
+    private boolean isRetiring;
+    private boolean isRetired;
+    private boolean hasMissedDirective;
+    private int openClaimCount;
+    private int accountSliceCount;
+    private long chargedSizeBytes;
+    private long retainedSizeBytes;
+    private long reservedSizeBytes;
+
+    /** @param sizeListener gets each change of {@link #getRetainedSizeBytes} */
+    Session(int store, DirectiveQueue directives, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
+        this.store = store;
+        this.directives = directives;
+    }
+
+    @Override
+    public int getStore() {
+        return store;
+    }
+
+    @Override
+    public BitSet getSharedItems() {
+        return sharedItems;
+    }
+
+    public StagedFragments getFragments() {
+        return fragments;
+    }
+
+    public DirectiveQueue getDirectives() {
+        return directives;
+    }
+
+    public SessionMode getMode() {
+        return mode;
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public boolean isLive() {
+        return mode != SessionMode.SESSION_MODE_PARTITIONED;
+    }
+
+    public boolean acceptsGrants() {
+        return isLive() && !isRetiring;
+    }
+
+    public void beginEpoch(long newEpoch) {
+        mode = SessionMode.SESSION_MODE_RECOVERY;
+        epoch = newEpoch;
+        isReclaimable = false;
+    }
+
+    /** Keeps the wall time of the first call. The store can have recorded nothing before it. */
+    public void recordConnection(long wallTimeMs) {
+        if (firstConnectedAtMs == 0) {
+            firstConnectedAtMs = wallTimeMs;
+        }
+    }
+
+    /** Makes the end of recovery wait for the directives issued so far. */
+    public void markFenceDirectives() {
+        lastFenceDirective = directives.getLastNumber();
+        hasMissedDirective = false;
+    }
+
+    /** Records a block or a retirement that a partitioned store gets only with the fence of its next epoch. */
+    public void missDirectiveIfPartitioned() {
+        hasMissedDirective |= !isLive() && !isRetired;
+    }
+
+    public boolean hasAppliedDirectives() {
+        return !hasMissedDirective && directives.getPending().isEmpty();
+    }
+
+    /** Returns whether the mode changed. */
+    boolean finishRecoveryIfSettled() {
+        boolean isSettled = openClaimCount == 0 && directives.getAppliedNumber() >= lastFenceDirective;
+        if (mode != SessionMode.SESSION_MODE_RECOVERY || !isSettled) {
+            return false;
+        }
+        mode = SessionMode.SESSION_MODE_CONNECTED;
+        return true;
+    }
+
+    public void expire(long nowMs) {
+        mode = SessionMode.SESSION_MODE_PARTITIONED;
+        partitionedAtMs = nowMs;
+    }
+
+    public long getPartitionedAtMs() {
+        return partitionedAtMs;
+    }
+
+    public boolean isReclaimable() {
+        return isReclaimable;
+    }
+
+    public void allowReclaim() {
+        isReclaimable = true;
+    }
+
+    public boolean isRetiring() {
+        return isRetiring;
+    }
+
+    void beginRetirement() {
+        isRetiring = true;
+    }
+
+    public boolean isRetired() {
+        return isRetired;
+    }
+
+    public void finishRetirement() {
+        isRetired = true;
+    }
+
+    public boolean hasOpenClaims() {
+        return openClaimCount > 0;
+    }
+
+    public void addOpenClaims(int count) {
+        openClaimCount += count;
+    }
+
+    /** Returns the number of accounts of which the store holds a slice. */
+    public int getAccountSliceCount() {
+        return accountSliceCount;
+    }
+
+    /** Returns whether the store is at format version 2, and has been sent its stock records and found limits. */
+    public boolean hasStockRecords() {
+        return hasStockRecords;
+    }
+
+    public void setHasStockRecords(boolean value) {
+        hasStockRecords = value;
+        firstStaleFoundLimit = 0;
+    }
+
+    /** Records that the store may lack the found limits of the items from {@code firstIndex} on. */
+    public void markFoundLimitsStale(int firstIndex) {
+        firstStaleFoundLimit = Math.min(firstStaleFoundLimit, firstIndex);
+    }
+
+    public int takeFirstStaleFoundLimit() {
+        int firstIndex = firstStaleFoundLimit;
+        firstStaleFoundLimit = Integer.MAX_VALUE;
+        return firstIndex;
+    }
+
+    /** Returns the indexes of the items whose stock record at this store is known to be wrong. */
+    public BitSet getRecountItems() {
+        return recountItems;
+    }
+
+    public boolean holdsSlice(Escrow escrow) {
+        return escrow.getHeld(this) > 0 || escrow.getStandby(this) != 0;
+    }
+
+    /** Changes the store's slice by {@code quantity}, and its standby part by {@code standbyQuantity}. */
+    public void changeSlice(Escrow escrow, long quantity, long standbyQuantity) {
+        long oldStandby = escrow.getStandby(this);
+        if (oldStandby == 0 && standbyQuantity == 0) {
+            addHeld(escrow, quantity);
+            return;
+        }
+        // The shard may have dropped the slice that the store reports on, and then no promotion is in flight.
+        boolean isDropped = isRetired || escrow.getHeld(this) + quantity < 0;
+        addHeld(escrow, quantity);
+        long minStandby = isDropped ? 0 : -Quantities.LIMIT;
+        escrow.setStandby(this, Math.clamp(oldStandby + standbyQuantity, minStandby, escrow.getHeld(this)));
+    }
+
+    /** A release never takes the slice below 0. */
+    private void addHeld(Escrow escrow, long quantity) {
+        long oldHeld = escrow.getHeld(this);
+        long held = Math.max(0, Quantities.add(oldHeld, quantity));
+        if (held == oldHeld) {
+            return;
+        }
+        escrow.setHeld(this, held);
+        if (escrow.isAccount()) {
+            accountSliceCount += Long.signum(held) - Long.signum(oldHeld);
+        }
+    }
+
+    /** Returns what counts against the store's limit in {@link StoreQuotas}. */
+    long getMemoryUsageBytes() {
+        return chargedSizeBytes
+                + reservedSizeBytes
+                + (long) directives.getPending().size() * StoreQuotas.DIRECTIVE_SIZE_BYTES;
+    }
+
+    public void chargeMemory(long sizeBytes) {
+        chargedSizeBytes += sizeBytes;
+        addRetainedSize(sizeBytes);
+    }
+
+    /** Returns what counts against the limit of {@link ShardQuota}. */
+    long getRetainedSizeBytes() {
+        return retainedSizeBytes;
+    }
+
+    private void addRetainedSize(long sizeBytes) {
+        retainedSizeBytes += sizeBytes;
+        sizeListener.accept(sizeBytes);
+    }
+
+    List<Report> getStagedReports() {
+        return stagedReports;
+    }
+
+    /** Charges memory until the staged reports are taken. */
+    public void reserveMemory(long sizeBytes) {
+        reservedSizeBytes += sizeBytes;
+    }
+
+    public long getMergedPosition() {
+        return mergedPosition;
+    }
+
+    /** Returns where the next report must start. */
+    public long getCursor() {
+        return stagedReports.isEmpty()
+                ? mergedPosition
+                : stagedReports.getLast().getEndPosition();
+    }
+
+    /** Returns the store's fingerprint of its event at the cursor, or 0. */
+    public int getCursorFingerprint() {
+        return cursorFingerprint;
+    }
+
+    public EventStamp getCursorEvent() {
+        return EventStamp.newBuilder()
+                .setPosition(getCursor())
+                .setFingerprint(cursorFingerprint)
+                .setRecordedAtMs(cursorTimeMs)
+                .build();
+    }
+
+    private int getStagedEntryCount() {
+        int count = 0;
+        for (Report report : stagedReports) {
+            count += report.getSums().getKeyCount();
+        }
+        return count;
+    }
+
+    public void stageReport(Report report) {
+        if (report.getEndPosition() != getCursor()) {
+            cursorFingerprint = report.getEndFingerprint();
+            cursorTimeMs = report.getEndTimeMs();
+        }
+        stagedReports.add(report);
+        addRetainedSize(ShardQuota.getStagedSizeBytes(List.of(report)));
+    }
+
+    /** Moves the merged position to the cursor, and returns the reports in between, which the caller merges. */
+    public List<Report> takeStagedReports() {
+        mergedPosition = getCursor();
+        List<Report> reports = List.copyOf(stagedReports);
+        addRetainedSize(-ShardQuota.getStagedSizeBytes(stagedReports));
+        stagedReports.clear();
+        reservedSizeBytes = 0;
+        return reports;
+    }
+
+    public SessionView toView() {
+        return SessionView.newBuilder()
+                .setStore(store)
+                .setMode(mode)
+                .setEpoch(epoch)
+                .setMergedPosition(mergedPosition)
+                .setCursor(getCursor())
+                .setAppliedDirective(directives.getAppliedNumber())
+                .setLastDirective(directives.getLastNumber())
+                .setIsReclaimable(isReclaimable)
+                .setIsRetiring(isRetiring)
+                .setIsRetired(isRetired)
+                .setOpenClaimCount(openClaimCount)
+                .setFirstConnectedAtMs(firstConnectedAtMs)
+                .setStagedEntryCount(getStagedEntryCount())
+                .setMemoryUsageBytes(getMemoryUsageBytes())
+                .build();
+    }
+
+    SessionImage toImage() {
+        return SessionImage.newBuilder()
+                .setView(toView())
+                .setCursorFingerprint(cursorFingerprint)
+                .setCursorTimeMs(cursorTimeMs)
+                .setLastFenceDirective(lastFenceDirective)
+                .setPartitionedAtMs(partitionedAtMs)
+                .setHasMissedDirective(hasMissedDirective)
+                .setHasStockRecords(hasStockRecords)
+                .setFirstStaleFoundLimit(firstStaleFoundLimit)
+                .setRecountItems(UnsafeByteOperations.unsafeWrap(recountItems.toByteArray()))
+                .setAccountSliceCount(accountSliceCount)
+                .setChargedSizeBytes(chargedSizeBytes)
+                .setReservedSizeBytes(reservedSizeBytes)
+                .setSharedItems(UnsafeByteOperations.unsafeWrap(sharedItems.toByteArray()))
+                .addAllStagedReports(stagedReports)
+                .addAllStagedFragments(fragments.getReports())
+                .addAllPendingDirectives(directives.getPending())
+                .build();
+    }
+
+    void restore(SessionImage image) {
+        SessionView view = image.getView();
+        mode = view.getMode();
+        epoch = view.getEpoch();
+        mergedPosition = view.getMergedPosition();
+        isReclaimable = view.getIsReclaimable();
+        isRetiring = view.getIsRetiring();
+        isRetired = view.getIsRetired();
+        openClaimCount = view.getOpenClaimCount();
+        firstConnectedAtMs = view.getFirstConnectedAtMs();
+        cursorFingerprint = image.getCursorFingerprint();
+        cursorTimeMs = image.getCursorTimeMs();
+        lastFenceDirective = image.getLastFenceDirective();
+        partitionedAtMs = image.getPartitionedAtMs();
+        hasMissedDirective = image.getHasMissedDirective();
+        if (!image.hasHasMissedDirective()) {
+            missDirectiveIfPartitioned();
+        }
+        accountSliceCount = image.getAccountSliceCount();
+        chargedSizeBytes = image.getChargedSizeBytes();
+        reservedSizeBytes = image.getReservedSizeBytes();
+        sharedItems.or(BitSet.valueOf(image.getSharedItems().asReadOnlyByteBuffer()));
+        hasStockRecords = image.getHasStockRecords();
+        firstStaleFoundLimit = image.getFirstStaleFoundLimit();
+        recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
+        fragments.setReports(image.getStagedFragmentsList());
+        stagedReports.addAll(image.getStagedReportsList());
+        addRetainedSize(chargedSizeBytes + ShardQuota.getStagedSizeBytes(stagedReports));
+        directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
+    }
+}

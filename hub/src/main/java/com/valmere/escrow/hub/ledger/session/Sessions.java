@@ -1,0 +1,168 @@
+package com.valmere.escrow.hub.ledger.session;
+
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.hub.wire.SessionImage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every store's session, in store order. */
+public final class Sessions {
+    private final LedgerClock clock;
+    private final List<Session> sessions = new ArrayList<>();
+    private @Nullable Session[] sessionByStore = new Session[0];
+    private int openStoreCount;
+    private long retainedSizeBytes;
+    private boolean mustKeepDirectiveOrder;
+
+    /** Stores whose session the current command changed. */
+    private final BitSet touchedStores = new BitSet();
+
+    /** Stores that should get a reply. Only the leader drains the set; no command reads it. */
+    private final BitSet updatedStores = new BitSet();
+
+    /** Stores that got a directive for which a sale waits. No command reads the set. */
+    private final BitSet urgentStores = new BitSet();
+
+    private boolean isServingBorrowers;
+
+    public Sessions(LedgerClock clock) {
+        this.clock = clock;
+    }
+
+    public Session add(int store) {
+        Session session = new Session(
+                store,
+                new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)),
+                sizeBytes -> retainedSizeBytes += sizeBytes);
+        if (store >= sessionByStore.length) {
+            sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
+        }
+        sessionByStore[store] = session;
+        sessions.add(
+                -1 - Collections.binarySearch(sessions, session, Comparator.comparingInt(Session::getStore)), session);
+        openStoreCount++;
+        return session;
+    }
+
+    public @Nullable Session find(int store) {
+        return store > 0 && store < sessionByStore.length ? sessionByStore[store] : null;
+    }
+
+    public Session get(int store) {
+        Session session = find(store);
+        if (session == null) {
+            throw new IllegalStateException("store " + store + " has no session");
+        }
+        return session;
+    }
+
+    public long getRetainedSizeBytes() {
+        return retainedSizeBytes;
+    }
+
+    public List<Session> getAll() {
+        return sessions;
+    }
+
+    /** Returns the number of stores that are not retiring, and at least 1, since it is a divisor. */
+    public int getOpenStoreCount() {
+        return Math.max(1, openStoreCount);
+    }
+
+    public void beginRetirement(Session session) {
+        session.beginRetirement();
+        openStoreCount--;
+    }
+
+    public List<Session> getGrantees() {
+        return sessions.stream().filter(Session::acceptsGrants).toList();
+    }
+
+    /** Returns the sessions with a nonzero slice of {@code escrow}, or a promotion in flight. */
+    public List<Session> getHolders(Escrow escrow) {
+        if (escrow.getTotalHeld() == 0 && escrow.getTotalStandby() == 0) {
+            return new ArrayList<>();
+        }
+        List<Session> holders = getPossibleHolders(escrow);
+        holders.removeIf(session -> !session.holdsSlice(escrow));
+        return holders;
+    }
+
+    /** Returns every session that holds or carries {@code escrow}, and maybe others. */
+    public List<Session> getPossibleHolders(Escrow escrow) {
+        if (escrow.hasImplicitSlices()) {
+            return new ArrayList<>(sessions);
+        }
+        List<Session> holders = new ArrayList<>(escrow.getCellCount());
+        escrow.forEachCellStore(store -> holders.add(get(store)));
+        return holders;
+    }
+
+    /** While false, a command's entries of one kind share a directive even if other kinds lie between them. */
+    public void setMustKeepDirectiveOrder(boolean value) {
+        mustKeepDirectiveOrder = value;
+    }
+
+    /** Has {@link #finishCommand} look at the session. */
+    public void markForReview(Session session) {
+        touchedStores.set(session.getStore());
+    }
+
+    public void notifyStore(int store) {
+        touchedStores.set(store);
+        updatedStores.set(store);
+        if (isServingBorrowers) {
+            urgentStores.set(store);
+        }
+    }
+
+    /** While this is true, new directives are urgent. */
+    public void setServingBorrowers(boolean isServing) {
+        isServingBorrowers = isServing;
+    }
+
+    public void drainUrgentStores(IntConsumer consumer) {
+        if (!urgentStores.isEmpty()) {
+            urgentStores.stream().forEach(consumer);
+            urgentStores.clear();
+        }
+    }
+
+    /** Numbers the directives that the command left open, and ends each recovery that it settled. */
+    public void finishCommand() {
+        for (int store = touchedStores.nextSetBit(0); store >= 0; store = touchedStores.nextSetBit(store + 1)) {
+            Session session = get(store);
+            session.getDirectives().closeDirectives();
+            if (session.finishRecoveryIfSettled()) {
+                updatedStores.set(store);
+            }
+        }
+        touchedStores.clear();
+    }
+
+    public int[] drainUpdatedStores() {
+        int[] stores = updatedStores.stream().toArray();
+        updatedStores.clear();
+        return stores;
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        sessions.forEach(session -> image.addSessions(session.toImage()));
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        for (SessionImage sessionImage : image.getSessionsList()) {
+            Session session = add(sessionImage.getView().getStore());
+            session.restore(sessionImage);
+            openStoreCount -= session.isRetiring() ? 1 : 0;
+        }
+    }
+}

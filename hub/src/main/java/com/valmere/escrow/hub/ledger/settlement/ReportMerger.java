@@ -1,0 +1,266 @@
+package com.valmere.escrow.hub.ledger.settlement;
+
+import com.valmere.escrow.hub.ledger.accounts.Accounts;
+import com.valmere.escrow.hub.ledger.allocation.Borrows;
+import com.valmere.escrow.hub.ledger.allocation.Denials;
+import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.WorkCounts;
+import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.session.ShardQuota;
+import com.valmere.escrow.hub.ledger.session.StoreQuotas;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.KeyRangeSums;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
+ * cursor: that is the whole idempotence argument.
+ */
+public record ReportMerger(
+        EscrowTable table,
+        Sessions sessions,
+        SessionCommands sessionCommands,
+        Accounts accounts,
+        SumApplier.Parts parts,
+        Borrows borrows,
+        Denials denials,
+        Settlement settlement,
+        WatchedKeys watchedKeys,
+        Records records,
+        StoreQuotas quotas,
+        ShardQuota shardQuota,
+        LedgerClock clock,
+        WorkCounts workCounts) {
+
+    /** Returns false for a report that {@link #merge} would ignore, and for a mere renewal. */
+    public boolean changesState(Report report) {
+        Session session = sessions.find(report.getStore());
+        return session != null
+                && isAcceptable(report, session)
+                && (report.getEndPosition() != report.getStartPosition()
+                        || (!report.getIsPartial() && !isRenewal(report, session)));
+    }
+
+    public CommandResult.Builder merge(Report report) {
+        Session session = sessions.find(report.getStore());
+        if (session == null) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (!changesState(report)) {
+            return Results.ofOk();
+        }
+        String defect = ReportValidator.findDefect(report, session, table);
+        if (!defect.isEmpty()) {
+            return Results.ofConflict(defect);
+        }
+        List<Report> reports = new ArrayList<>(session.getFragments().listPredecessors(report));
+        reports.add(report);
+        long growthBytes = quotas.estimateGrowthBytes(reports, session);
+        String excess = quotas.findExcess(session, growthBytes);
+        if (excess.isEmpty()) {
+            excess = shardQuota.findExcess(session, report);
+        }
+        if (!excess.isEmpty()) {
+            if (session.isLive()) {
+                sessionCommands.expireSession(session);
+            }
+            return Results.ofConflict(excess);
+        }
+        if (KeyRangeSums.hasNextFragment(report)) {
+            session.getFragments().setReports(reports);
+            return Results.ofOk();
+        }
+        session.getFragments().setReports(List.of());
+        reports.forEach(session::stageReport);
+        session.reserveMemory(growthBytes);
+        if (!report.getIsPartial()) {
+            int oldBalanceCount = table.getBalanceCount();
+            mergeStagedReports(session, report);
+            session.chargeMemory((long) (table.getBalanceCount() - oldBalanceCount) * StoreQuotas.BALANCE_SIZE_BYTES);
+        }
+        return Results.ofOk();
+    }
+
+    /**
+     * Merges what is known of a lost store, and restarts its session in {@code epoch}. The intents of {@code
+     * finalReport} were accepted; staged ones are dropped, because no till learned their result.
+     * Returns what is wrong with {@code finalReport}, or the empty string.
+     */
+    String mergeFinalReport(Session session, Report finalReport, long epoch) {
+        String defect = ReportValidator.findDefect(finalReport, session, table);
+        if (!defect.isEmpty()) {
+            return defect;
+        }
+        finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));
+        session.stageReport(finalReport);
+        List<Report> reports = session.takeStagedReports();
+        for (Report report : reports) {
+            new SumApplier(parts, session, true).applyWithoutGrants(report.getSums());
+            report.getSupplierChargesList().stream()
+                    .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
+                    .forEach(charge -> addCharge(session, charge));
+        }
+        sessionCommands.restartSession(session, epoch, true);
+        stageOverdrafts(session, reports);
+        if (session.isRetired()) {
+            // No new store will send the report that opens the claims.
+            mergeStagedReports(session, Report.newBuilder().setEpoch(epoch).build());
+        }
+        return defect;
+    }
+
+    /**
+     * Defers the claims for {@code reports} to the new store's first report, by staging each overdrawn key's spending as
+     * an overdraft with an equal credit. Other stores that are rebuilt meanwhile may bring the missing credits.
+     */
+    private void stageOverdrafts(Session session, List<Report> reports) {
+        KeySumsBuilder overdrafts = new KeySumsBuilder();
+        reports.forEach(report -> KeySumsReader.forEach(report.getSums(), sum -> {
+            long debits = Quantities.add(sum.spent, sum.overdraft);
+            if (debits > 0 && table.get(sum.key).getPool() < 0) {
+                overdrafts.addOverdraft(sum.key, debits);
+                overdrafts.addCredited(sum.key, debits);
+                overdrafts.addUnsold(sum.key, Keys.isItem(sum.key) ? debits : 0);
+            }
+        }));
+        session.stageReport(Report.newBuilder()
+                .setStartPosition(session.getCursor())
+                .setEndPosition(session.getCursor())
+                .setSums(overdrafts.build())
+                .build());
+    }
+
+    private static boolean isAcceptable(Report report, Session session) {
+        return startsAtCursor(report, session)
+                && session.getFragments().accepts(report)
+                && (report.getIsPartial() || isUnfenced(report, session));
+    }
+
+    private static boolean startsAtCursor(Report report, Session session) {
+        return report.getStartPosition() == session.getCursor();
+    }
+
+    private static boolean isUnfenced(Report report, Session session) {
+        return report.getEpoch() > session.getEpoch() || (report.getEpoch() == session.getEpoch() && session.isLive());
+    }
+
+    private static boolean isRenewal(Report report, Session session) {
+        return report.getEpoch() == session.getEpoch()
+                && session.getCursor() == session.getMergedPosition()
+                && report.getAppliedDirective() <= session.getDirectives().getAppliedNumber()
+                && report.getBorrowsCount() == 0
+                && !lacksStockRecords(report, session);
+    }
+
+    private static boolean lacksStockRecords(Report report, Session session) {
+        return report.getFormatVersion() > FormatVersion.V1 && !session.hasStockRecords();
+    }
+
+    private void mergeStagedReports(Session session, Report lastReport) {
+        if (lacksStockRecords(lastReport, session)) {
+            parts.counts().stockRecords().sendAllRecords(session);
+        }
+        List<Report> reports = session.takeStagedReports();
+        boolean isNewEpoch = lastReport.getEpoch() > session.getEpoch();
+        sessionCommands.acknowledgeDirectives(session, lastReport.getAppliedDirective());
+        LongList cancelledKeys =
+                isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
+
+        LongSortedSet claimedKeys = applySums(session, reports, isNewEpoch);
+        if (isNewEpoch) {
+            watchedKeys.touchHeldBy(session);
+            claimedKeys.addAll(watchedKeys.getTouched());
+            sessionCommands.sendFenceDirectives(session, lastReport.getCatalogSize());
+        }
+        parts.counts().foundLimits().catchUp(session);
+        claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
+
+        for (Report report : reports) {
+            if (session.hasOpenClaims()) {
+                KeySumsReader.forEach(report.getSums(), sum -> addClaimedSpending(session, sum));
+            }
+            report.getIntentsList().forEach(intent -> accounts.decideIntent(intent, session));
+            report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
+        }
+        lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
+        // Otherwise a recovery that lapses once would leave the slices that its cut emptied to a borrow each.
+        cancelledKeys.forEach(key -> repeatCancelledWork(table.get(key), session));
+        sessions.markForReview(session);
+    }
+
+    /** Returns the overdrawn keys. */
+    private LongSortedSet applySums(Session session, List<Report> reports, boolean isNewEpoch) {
+        SumApplier applier = new SumApplier(parts, session, isNewEpoch);
+        for (int i = 0; i < reports.size(); i++) {
+            applier.applyWithGrants(reports.get(i).getSums(), i == reports.size() - 1);
+            workCounts.mergedEntryCount += reports.get(i).getSums().getKeyCount();
+        }
+        return applier.getOverdrawnKeys();
+    }
+
+    private void repeatCancelledWork(Escrow escrow, Session session) {
+        if (escrow instanceof Item item) {
+            parts.refills().refillSlice(item, session);
+            if (item.mayHaveStandby()) {
+                parts.refills().requestPassIfPlanned(item);
+            }
+        } else {
+            parts.refills().balanceSlices().restoreReserve(escrow, session);
+        }
+    }
+
+    private void addClaimedSpending(Session session, KeySum sum) {
+        long debits = Quantities.add(sum.spent, sum.overdraft);
+        if (debits > 0) {
+            settlement.addSpending(sum.key, session, debits);
+        }
+    }
+
+    private void addCharge(Session session, SupplierCharge charge) {
+        records.actions.addChargeOnce(session.getStore(), charge);
+    }
+
+    /** Shrinks the borrow to the balance. A prefetch that would add nothing is denied, so that the store stops asking. */
+    private void addPrefetch(Escrow escrow, Session session, long maxQuantity) {
+        long quantity = Math.min(maxQuantity, escrow.getBalance());
+        if (quantity > escrow.getExclusive(session)
+                && parts.refills().balanceSlices().hasCapacityFor(escrow, session)) {
+            borrows.queueBorrow(escrow.getKey(), session, quantity);
+            watchedKeys.markForReview(escrow);
+        } else {
+            denials.denyBorrow(escrow, session, maxQuantity, escrow.getExclusive(session));
+        }
+    }
+
+    private void addBorrow(Session session, Borrow borrow) {
+        workCounts.borrowCount++;
+        Escrow escrow = table.find(borrow.getKey());
+        if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
+            denials.denyUnknownKey(borrow.getKey(), session);
+        } else if (borrow.getIsPrefetch()) {
+            addPrefetch(escrow, session, borrow.getQuantity());
+        } else if (borrow.getQuantity() > 0) {
+            borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity());
+            watchedKeys.markForReview(escrow);
+        }
+    }
+}

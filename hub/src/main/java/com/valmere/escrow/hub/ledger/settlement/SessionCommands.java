@@ -1,0 +1,213 @@
+package com.valmere.escrow.hub.ledger.settlement;
+
+import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.catalog.Catalog;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.PendingDirective;
+import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.wire.Directive;
+import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.protocol.wire.Retirement;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A session's life: opening, acknowledging directives, the fence, expiry and retirement. */
+public record SessionCommands(
+        EscrowTable table, Sessions sessions, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
+
+    /** The store gets the catalog and its slices when it first connects. */
+    public CommandResult.Builder openStore(int store) {
+        if (store < 1 || store > Limits.MAX_STORE_COUNT) {
+            return Results.ofConflict("store must be 1 to " + Limits.MAX_STORE_COUNT + ", got " + store);
+        }
+        Session session = sessions.find(store);
+        if (session == null) {
+            sessions.add(store);
+            return Results.of(CommandResult.Status.STATUS_CREATED);
+        }
+        return session.isRetiring()
+                ? Results.ofConflict("store " + store + " was retired, and a number is never used again")
+                : Results.ofOk();
+    }
+
+    void acknowledgeDirectives(Session session, long appliedDirective) {
+        for (Directive directive : session.getDirectives().acknowledge(appliedDirective)) {
+            // A recall that released nothing is in no sum, but borrowers and claims wait for it.
+            reviewWatchedKeys(directive.getRecall());
+            reviewWatchedKeys(directive.getDemotion());
+            if (directive.hasRetirement()) {
+                session.finishRetirement();
+            }
+        }
+    }
+
+    private void reviewWatchedKeys(KeyQuantities entries) {
+        for (int i = 0; i < entries.getKeysCount(); i++) {
+            Escrow escrow = table.get(entries.getKeys(i));
+            // A standby grant may have followed the recall, so an account may still need a trim.
+            if (escrow.hasFlag(Escrow.Flag.WATCHED) || (escrow.isAccount() && escrow.mayHaveStandby())) {
+                watchedKeys.markForReview(escrow);
+            }
+        }
+    }
+
+    /**
+     * Begins an epoch. The store committed it before reporting, so it can never apply the pending directives. Returns
+     * the keys whose slices the cancelled directives would have changed.
+     */
+    LongList fenceSession(Session session, long epoch) {
+        LongList cancelledKeys = new LongArrayList();
+        session.beginEpoch(epoch);
+        session.recordConnection(clock.getWallTimeMs());
+        sessions.notifyStore(session.getStore());
+        for (PendingDirective pending : session.getDirectives().cancelAll()) {
+            Directive directive = pending.getDirective();
+            cancelGrant(session, directive.getGrant(), 1, 0);
+            cancelGrant(session, directive.getStandbyGrant(), 1, 1);
+            cancelGrant(session, directive.getPromotion(), 0, -1);
+            cancelledKeys.addAll(directive.getGrant().getKeysList());
+            if (session.hasStockRecords()) {
+                Stream.of(
+                                directive.getStandbyGrant(),
+                                directive.getPromotion(),
+                                directive.getRecall(),
+                                directive.getDemotion())
+                        .forEach(entries -> cancelledKeys.addAll(entries.getKeysList()));
+            }
+            if (directive.hasFoundLimits()) {
+                session.markFoundLimitsStale(directive.getFoundLimits().getFirstIndex());
+            }
+            for (int i = 0; i < pending.getCatalogPageSize(); i++) {
+                Item item = table.getItem(directive.getCatalogPage().getFirstIndex() + i);
+                item.cancelInitialShare(session);
+                watchedKeys.touchIfNeeded(item);
+            }
+            if (directive.hasDecision() || directive.hasRecordCorrections()) {
+                session.getDirectives().add(directive.toBuilder());
+            }
+        }
+        return cancelledKeys;
+    }
+
+    /** Sends what a store must apply before it counts as connected. */
+    void sendFenceDirectives(Session session, int storeCatalogSize) {
+        if (session.isRetiring()) {
+            if (session.hasStockRecords()) {
+                // The store needs the new items to book its pending deliveries.
+                session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
+            }
+            sendRetirement(session);
+        } else {
+            catalog.catchUp(session, storeCatalogSize);
+        }
+        session.markFenceDirectives();
+    }
+
+    public CommandResult.Builder expireSession(SessionEpoch command) {
+        Session session = sessions.find(command.getStore());
+        if (session != null && session.getEpoch() == command.getEpoch() && session.isLive()) {
+            expireSession(session);
+        }
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder allowReclaim(SessionEpoch command) {
+        Session session = sessions.find(command.getStore());
+        if (session != null && session.getEpoch() == command.getEpoch() && !session.isLive()) {
+            session.allowReclaim();
+            watchedKeys.touchHeldBy(session);
+        }
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder retireStore(RetireStore command, boolean isVersion1) {
+        Session session = sessions.find(command.getStore());
+        if (session == null) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (!session.isRetiring()) {
+            sessions.beginRetirement(session);
+            if (session.isLive()) {
+                sendRetirement(session);
+            }
+        }
+        if (command.getIsForced() && !session.isRetired()) {
+            expireSession(session);
+            // The store may have spent a gift card, which unlike stock and points must never be overdrawn.
+            dropSlices(session, isVersion1);
+            session.missDirectiveIfPartitioned();
+            session.finishRetirement();
+        }
+        return Results.ofOk();
+    }
+
+    public CommandResult.Builder fenceStore(SessionEpoch command, boolean isVersion1) {
+        Session session = sessions.find(command.getStore());
+        if (session == null || session.isRetiring()) {
+            return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
+        }
+        if (command.getEpoch() > session.getEpoch()) {
+            // The store's last payments by gift card are not merged yet.
+            restartSession(session, command.getEpoch(), isVersion1);
+        }
+        return Results.ofOk();
+    }
+
+    /** Leaves the session of a lost store partitioned in {@code epoch}, with no slice and no directive. */
+    void restartSession(Session session, long epoch, boolean dropsGiftCards) {
+        session.getDirectives().cancelAll();
+        session.getDirectives().restore(0, List.of());
+        session.setHasStockRecords(false);
+        session.beginEpoch(epoch);
+        expireSession(session);
+        dropSlices(session, dropsGiftCards);
+        session.missDirectiveIfPartitioned();
+    }
+
+    public void expireSession(Session session) {
+        session.expire(clock.getElapsedMs());
+        sessions.notifyStore(session.getStore());
+        watchedKeys.touchHeldBy(session);
+    }
+
+    /** Undoes a directive that added each quantity, times these factors, to the slice and to its standby part. */
+    private void cancelGrant(Session session, KeyQuantities grant, int sliceFactor, int standbyFactor) {
+        for (int i = 0; i < grant.getKeysCount(); i++) {
+            Escrow escrow = table.get(grant.getKeys(i));
+            session.changeSlice(escrow, -sliceFactor * grant.getQuantities(i), -standbyFactor * grant.getQuantities(i));
+            watchedKeys.touchIfNeeded(escrow);
+        }
+    }
+
+    private void dropSlices(Session session, boolean includesGiftCards) {
+        for (int index = 0; index < table.getItemCount(); index++) {
+            table.getItem(index).cancelInitialShare(session);
+            dropSlice(session, table.getItem(index));
+        }
+        for (int index = 0; index < table.getBalanceCount(); index++) {
+            Escrow balance = table.getBalance(index);
+            if (includesGiftCards || balance.isAccount()) {
+                dropSlice(session, balance);
+            }
+        }
+    }
+
+    private static void dropSlice(Session session, Escrow escrow) {
+        session.changeSlice(escrow, -escrow.getHeld(session), -escrow.getStandby(session));
+    }
+
+    private static void sendRetirement(Session session) {
+        session.getDirectives().add(Directive.newBuilder().setRetirement(Retirement.getDefaultInstance()));
+    }
+}

@@ -1,0 +1,125 @@
+package com.valmere.escrow.hub.ledger.settlement;
+
+import com.valmere.escrow.hub.ledger.accounts.Accounts;
+import com.valmere.escrow.hub.ledger.allocation.Refills;
+import com.valmere.escrow.hub.ledger.allocation.SellOutDetector;
+import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.stock.Counts;
+import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.KeySumsReader;
+import com.valmere.escrow.protocol.wire.KeySums;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+
+/** Applies the per-key sums of one merge, which may have several reports, and makes the grants that follow from them. */
+public final class SumApplier {
+    /** The parts of the shard that every merge uses. */
+    public record Parts(
+            EscrowTable table,
+            Accounts accounts,
+            Refills refills,
+            Counts counts,
+            SellOutDetector sellOutDetector,
+            WatchedKeys watchedKeys,
+            LedgerClock clock) {}
+
+    private final Parts parts;
+    private final Refills refills;
+    private final Session session;
+    private final boolean isBacklog;
+    private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
+
+    SumApplier(Parts parts, Session session, boolean isBacklog) {
+        this.parts = parts;
+        this.refills = parts.refills();
+        this.session = session;
+        this.isBacklog = isBacklog;
+    }
+
+    /** Returns the keys that have no pool left after a debit that no slice backed. */
+    LongSortedSet getOverdrawnKeys() {
+        return overdrawnKeys;
+    }
+
+    void applyWithoutGrants(KeySums sums) {
+        KeySumsReader.forEach(sums, sum -> applySum(parts.accounts().getOrPark(sum.key), sum));
+    }
+
+    /** A key's grants directly follow its sums, while its row is in the CPU cache. */
+    void applyWithGrants(KeySums sums, boolean isLastReport) {
+        KeySumsReader.forEach(sums, keys -> parts.table().prefetch(keys, session), sum -> {
+            Escrow escrow = parts.accounts().getOrPark(sum.key);
+            long received = applySum(escrow, sum);
+            if (escrow instanceof Item item) {
+                refillItem(item, sum, received, isLastReport);
+            } else {
+                refillBalance(escrow, sum, isLastReport);
+            }
+        });
+    }
+
+    /** Returns the units that the store has received or counted. */
+    private long applySum(Escrow escrow, KeySum sum) {
+        // A store can spend more than its record only after a forced retirement. That is an overdraft too.
+        boolean isOverdrawn =
+                sum.overdraft > 0 || (sum.spent > 0 && sum.spent > escrow.getHeld(session) + sum.retained);
+        long heldChange = sum.retained - sum.spent - sum.released;
+        if (heldChange != 0 || sum.standbyChange != 0) {
+            session.changeSlice(escrow, heldChange, sum.standbyChange);
+        }
+        parts.accounts().addBalance(escrow, sum.credited - sum.spent - sum.overdraft);
+        long received = escrow instanceof Item item ? applyItemSum(item, sum) : 0;
+        if (isOverdrawn && escrow.getPool() < 0) {
+            overdrawnKeys.add(sum.key);
+        }
+        parts.watchedKeys().touchIfNeeded(escrow);
+        return received;
+    }
+
+    private long applyItemSum(Item item, KeySum sum) {
+        long sold = sum.spent + sum.overdraft + sum.found - sum.unsold;
+        item.addSold(sold);
+        if (sold > 0) {
+            item.getDemand().addSales(session, sold, parts.clock().getElapsedMs());
+        }
+        // Hours of backlog would make an ordinary item look like a flash sale, and shrink its slices everywhere.
+        if (sold > 0 && !isBacklog) {
+            parts.sellOutDetector().addRecentSales(item, sold);
+        }
+        return sum.isCarried ? sum.retained + parts.counts().applyStockSums(item, session, sum) : 0;
+    }
+
+    private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {
+        // A later report may have spent the standby units that a grant would promote.
+        if (!isLastReport && item.mayHaveStandby()) {
+            refills.requestPassIfPlanned(item);
+            return;
+        }
+        if (received > 0) {
+            refills.grantOwnGoods(item, session, received);
+        }
+        // A refill after a mere release would undo the recall.
+        if (sum.credited > 0 || sum.spent > 0) {
+            refills.refillSlice(item, session);
+        }
+        if (sum.released > 0 || sum.standbyChange != 0) {
+            refills.handleRelease(item);
+        }
+    }
+
+    private void refillBalance(Escrow escrow, KeySum sum, boolean isLastReport) {
+        // A long cut touches far more accounts than items, and they can wait for their next purchase.
+        boolean isPurchase = sum.credited > 0 && !isBacklog;
+        if (isPurchase && (isLastReport || !escrow.mayHaveStandby())) {
+            refills.refillSlice(escrow, session);
+        }
+        if (isPurchase || sum.spent > 0 || sum.overdraft > 0 || sum.standbyChange != 0 || sum.released > 0) {
+            refills.balanceSlices().restoreReserve(escrow, session);
+        }
+    }
+}

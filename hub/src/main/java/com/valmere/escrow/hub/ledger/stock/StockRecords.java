@@ -1,0 +1,111 @@
+package com.valmere.escrow.hub.ledger.stock;
+
+import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.hub.wire.FoundStockImage;
+import com.valmere.escrow.hub.wire.LedgerImage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+
+/**
+ * Keeps each store's stock records and found stock equal to the store's own copy, and lists the records that need a recount.
+ * Nothing here changes a balance: what a record gains, the item's unlocated stock loses.
+ */
+public final class StockRecords {
+    private final EscrowTable table;
+    /** Keyed by the store in the high half and the item's index in the low half. */
+    private final Long2ObjectSortedMap<FoundStockImage> foundStock = new Long2ObjectAVLTreeMap<>();
+
+    public StockRecords(EscrowTable table) {
+        this.table = table;
+    }
+
+    /** Applies a change that the store has reported. */
+    void addReportedChange(Item item, Session session, long stockChange) {
+        if (item.addStock(session, stockChange) < 0 && item.getUnlocated() <= 0) {
+            session.getRecountItems().set(item.getIndex());
+        }
+    }
+
+    /** Applies a change that the store does not know, and sends it to the store. */
+    void correctRecord(Item item, Session session, long stockChange) {
+        item.addStock(session, stockChange);
+        sendCorrection(item, session, stockChange, 0);
+    }
+
+    /** Sends all its records to a store that has none: it was upgraded, or its session was restarted. */
+    public void sendAllRecords(Session session) {
+        session.setHasStockRecords(true);
+        for (int index = 0; index < table.getItemCount(); index++) {
+            Item item = table.getItem(index);
+            if (item.isCarriedBy(session)) {
+                sendCorrection(
+                        item,
+                        session,
+                        item.getStock(session),
+                        getFoundStock(item, session).getBooked());
+            }
+        }
+    }
+
+    public FoundStockImage getFoundStock(Item item, Session session) {
+        return foundStock.getOrDefault(
+                getPairKey(session.getStore(), item.getIndex()), FoundStockImage.getDefaultInstance());
+    }
+
+    /** Records that the store has used {@code quantity} of its found limit. */
+    void addBookedFind(Item item, Session session, long quantity) {
+        FoundStockImage found = getFoundStock(item, session);
+        putFoundStock(item, session, found.toBuilder().setBooked(Quantities.add(found.getBooked(), quantity)));
+    }
+
+    /** Records found units that stay in the balance, so that the record needs a recount. */
+    void addKeptFind(Item item, Session session, long quantity) {
+        if (quantity > 0) {
+            FoundStockImage found = getFoundStock(item, session);
+            putFoundStock(item, session, found.toBuilder().setKept(Quantities.add(found.getKept(), quantity)));
+            session.getRecountItems().set(item.getIndex());
+        }
+    }
+
+    /** Renews the store's found limit, also by {@code unrecordedFound} units that it booked just before the count. */
+    void finishCount(Item item, Session session, long unrecordedFound) {
+        long booked = Quantities.add(getFoundStock(item, session).getBooked(), unrecordedFound);
+        if (booked > 0) {
+            foundStock.remove(getPairKey(session.getStore(), item.getIndex()));
+            sendCorrection(item, session, 0, -booked);
+        }
+        item.markCountedBy(session);
+        session.getRecountItems().clear(item.getIndex());
+    }
+
+    private static void sendCorrection(Item item, Session session, long stockChange, long foundChange) {
+        if (session.hasStockRecords()) {
+            session.getDirectives()
+                    .addRecordCorrection(item.getKey(), session.getMergedPosition(), stockChange, foundChange);
+        }
+    }
+
+    private void putFoundStock(Item item, Session session, FoundStockImage.Builder found) {
+        putFoundStock(
+                found.setStore(session.getStore()).setItemIndex(item.getIndex()).build());
+    }
+
+    private void putFoundStock(FoundStockImage found) {
+        foundStock.put(getPairKey(found.getStore(), found.getItemIndex()), found);
+    }
+
+    private static long getPairKey(int store, int itemIndex) {
+        return (long) store << 32 | itemIndex;
+    }
+
+    public void saveTo(LedgerImage.Builder image) {
+        image.addAllFoundStock(foundStock.values());
+    }
+
+    public void restoreFrom(LedgerImage image) {
+        image.getFoundStockList().forEach(this::putFoundStock);
+    }
+}

@@ -1,0 +1,70 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.archive.query.OperationScanner;
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Orders counts and salvaged operations by their recorded times. A salvaged operation has a new position, but a later
+ * count of the shelf already reflects it, and a salvaged count does not reflect the later sales. Blocking; used once.
+ */
+final class CountReplay {
+    private static final Comparator<RecordedOperation> TIME_ORDER =
+            Comparator.comparingLong(RecordedOperation::recordedAtMs).thenComparingLong(RecordedOperation::position);
+
+    private final Long2LongOpenHashMap firstTimeMsByItem = new Long2LongOpenHashMap();
+    private final Map<Long, RecordedOperation> lastCountByItem = new HashMap<>();
+    private final Map<Long, Long> stockByItem = new TreeMap<>();
+
+    void addSalvaged(RecordedOperation salvaged) {
+        salvaged.getLines()
+                .forEach(line -> firstTimeMsByItem.mergeLong(line.itemKey(), salvaged.recordedAtMs(), Math::min));
+    }
+
+    /** Returns the stock of each item that was counted at or after a salvaged operation on it. */
+    List<Line> computeStock(ArchiveStorage storage, List<Extent> extents) throws IOException {
+        if (firstTimeMsByItem.isEmpty()) {
+            return List.of();
+        }
+        long firstTimeMs = firstTimeMsByItem.values().longStream().min().orElseThrow();
+        OperationScanner scanner = new OperationScanner(storage);
+        scanner.scanSince(extents, firstTimeMs, this::addIfLastCount);
+        if (!lastCountByItem.isEmpty()) {
+            scanner.scanSince(extents, firstTimeMs, this::addLaterChanges);
+        }
+        return stockByItem.entrySet().stream()
+                .map(stock -> new Line(stock.getKey(), stock.getValue(), Line.NO_PRICE))
+                .toList();
+    }
+
+    private void addIfLastCount(RecordedOperation recorded) {
+        if (recorded.request().operation() instanceof Operation.Count(List<Line> lines)) {
+            for (Line line : lines) {
+                long key = line.itemKey();
+                if (recorded.recordedAtMs() >= firstTimeMsByItem.getOrDefault(key, Long.MAX_VALUE)
+                        && TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) >= 0) {
+                    lastCountByItem.put(key, recorded);
+                    stockByItem.put(key, line.quantity());
+                }
+            }
+        }
+    }
+
+    private void addLaterChanges(RecordedOperation recorded) {
+        StockChanges.forEachChange(recorded, (key, change) -> {
+            if (TIME_ORDER.compare(recorded, lastCountByItem.getOrDefault(key, recorded)) > 0) {
+                stockByItem.merge(key, change, Math::addExact);
+            }
+        });
+    }
+}

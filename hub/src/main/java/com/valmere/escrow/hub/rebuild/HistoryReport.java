@@ -1,0 +1,134 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.audit.HistorySums;
+import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.SupplierCharge;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+
+/** Turns operations of a store's history into a report to one shard. Not thread-safe. */
+final class HistoryReport {
+    private final Report.Builder report;
+    private final boolean isHomeShard;
+    private final boolean hasStockRecords;
+    private final LongPredicate isOwnKey;
+    private final KeySumsBuilder keySums = new KeySumsBuilder();
+    private final HistorySums addedSums = new HistorySums();
+    private final HistorySums removedSums = new HistorySums();
+
+    HistoryReport(MergedBranches branches, int shard, int shardCount) {
+        int store = branches.getSession().getStore();
+        this.hasStockRecords = !branches.getIsVersion1();
+        this.report = Report.newBuilder().setStore(store).setShard(shard);
+        this.isHomeShard = Keys.getHomeShard(store, shardCount) == shard;
+        this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
+    }
+
+    /** Adds the operation's sums, and the account or card that it created, which a restored ledger lacks. */
+    void addEffects(RecordedOperation recorded) {
+        addedSums.addOperation(recorded, isOwnKey);
+        addStockChanges(recorded, 1);
+        // The net sums have the found units as a credit, and already count them as sold.
+        forEachItem(recorded.foundLines(), 1, keySums::addFound);
+        forEachItem(recorded.foundLines(), 1, keySums::addUnsold);
+        Operation operation = recorded.request().operation();
+        if (operation instanceof Operation.Count(List<Line> lines)) {
+            addCount(lines);
+        } else if (operation instanceof Operation.Delivery delivery) {
+            forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
+        } else if (operation instanceof Operation.AccountSignup signup) {
+            addIntent(recorded.position(), signup.accountKey(), 0);
+        } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {
+            addIntent(recorded.position(), card.key(), card.amount());
+        }
+    }
+
+    void addCount(List<Line> lines) {
+        forEachItem(lines, 1, keySums::addCount);
+    }
+
+    /** Undoes the sums of an operation that the shard has merged. */
+    void removeEffects(RecordedOperation recorded) {
+        removedSums.addOperation(recorded, isOwnKey);
+        addStockChanges(recorded, -1);
+    }
+
+    /** Adds {@code recorded} if it is a supplier charge for this shard, which drops those that it already has. */
+    void addIfCharge(RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        if (isHomeShard && request.operation() instanceof Operation.SupplierCharge charge) {
+            SupplierCharge.Builder builder = report.addSupplierChargesBuilder()
+                    .setPosition(recorded.position())
+                    .setTill(request.identity().till())
+                    .setSequence(request.identity().sequence())
+                    .setSupplier(charge.supplier())
+                    .setAmount(charge.amount())
+                    .setSalvagedRecordTimeMs(recorded.recordedAtMs());
+            Optional.ofNullable(request.reference()).ifPresent(builder::setReference);
+            Optional.ofNullable(request.businessDate()).ifPresent(builder::setBusinessDate);
+        }
+    }
+
+    Report buildReport(long startPosition, long endPosition) {
+
+        getNetSums(SumPage.Kind.KIND_SOLD).forEach((key, sold) -> {
+            keySums.addSpent(key, Math.max(0, sold));
+            keySums.addCredited(key, Math.max(0, -sold));
+            keySums.addUnsold(key, Math.max(0, -sold));
+        });
+        getNetSums(SumPage.Kind.KIND_CHANGE).forEach((key, change) -> {
+            keySums.addCredited(key, Math.max(0, change));
+            keySums.addSpent(key, Math.max(0, -change));
+            keySums.addUnsold(key, Keys.isItem(key) ? Math.max(0, -change) : 0);
+        });
+        return report.setStartPosition(startPosition)
+                .setEndPosition(endPosition)
+                .setSums(keySums.build())
+                .build();
+    }
+
+    private void addStockChanges(RecordedOperation recorded, int sign) {
+        StockChanges.forEachChange(recorded, (key, change) -> {
+            if (hasStockRecord(key)) {
+                keySums.addStockChange(key, sign * change);
+            }
+        });
+    }
+
+    private boolean hasStockRecord(long itemKey) {
+        return hasStockRecords && isOwnKey.test(itemKey);
+    }
+
+    /** Passes the lines of this shard's items to {@code sum}, if the shard keeps stock records. */
+    private void forEachItem(List<Line> lines, int sign, LongLongBiConsumer sum) {
+        for (Line line : lines) {
+            if (hasStockRecord(line.itemKey())) {
+                sum.accept(line.itemKey(), sign * line.quantity());
+            }
+        }
+    }
+
+    private Long2LongMap getNetSums(SumPage.Kind kind) {
+        Long2LongOpenHashMap sums = addedSums.getSums(kind).clone();
+        removedSums.getSums(kind).forEach((key, quantity) -> sums.addTo(key, -quantity));
+        return sums;
+    }
+
+    private void addIntent(long position, long key, long amount) {
+        if (isOwnKey.test(key)) {
+            report.addIntentsBuilder().setPosition(position).setKey(key).setAmount(amount);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Compares a page of a surviving log with the store's archived history. The history has an operation if it has the same
+ * request under the same identity, at any position. Blocking; used once.
+ */
+final class PageComparison {
+    private final List<RecordedOperation> archivedInRange = new ArrayList<>();
+    private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
+    private final List<RecordedOperation> missingOperations = new ArrayList<>();
+    private final List<BlockHeader> prunedHeaders = new ArrayList<>();
+    private final List<Identity> prunedIdentities = new ArrayList<>();
+
+    PageComparison(DecodedPage page, ArchiveStorage storage, List<Extent> extents) throws IOException {
+        Set<Identity> identities = page.operations().stream()
+                .map(recorded -> recorded.request().identity())
+                .collect(Collectors.toSet());
+        BlockHeader range = page.header();
+        for (Extent extent : extents) {
+            BlockHeader header = storage.readHeader(extent);
+            boolean overlapsPage = extent.afterPosition() < range.getLastPosition()
+                    && extent.lastPosition() > range.getAfterPosition();
+            if (header.getIsPruned()) {
+                prunedHeaders.add(header);
+            } else if (overlapsPage || identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+                storage.openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, range, identities));
+            }
+        }
+        page.operations().forEach(this::classifyOperation);
+    }
+
+    /** Returns the page's operations that the history lacks, in order. */
+    List<RecordedOperation> getMissingOperations() {
+        return missingOperations;
+    }
+
+    /** Returns the history's operations at the page's positions. */
+    List<RecordedOperation> getArchivedInRange() {
+        return archivedInRange;
+    }
+
+    long getPrunedPosition() {
+        return prunedHeaders.isEmpty() ? 0 : prunedHeaders.getLast().getLastPosition();
+    }
+
+    /** Returns the page's operations that cannot be compared, because pruned history may have held them. */
+    List<Identity> getPrunedIdentities() {
+        return prunedIdentities;
+    }
+
+    /** Returns how many missing operations have an identity under which the history has another request. */
+    long countReusedIdentities() {
+        return missingOperations.stream()
+                .filter(recorded ->
+                        archivedByIdentity.containsKey(recorded.request().identity()))
+                .count();
+    }
+
+    private void addArchived(RecordedOperation archived, BlockHeader range, Set<Identity> identities) {
+        if (archived.position() > range.getAfterPosition() && archived.position() <= range.getLastPosition()) {
+            archivedInRange.add(archived);
+        }
+        if (identities.contains(archived.request().identity())) {
+            archivedByIdentity
+                    .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
+                    .add(archived.request());
+        }
+    }
+
+    /** A delivery's line is pending on a branch whose catalog lacked its item, so only its quantity is comparable. */
+    private static boolean isSameRequest(TillRequest archived, TillRequest request) {
+        if (archived.operation() instanceof Operation.Delivery first
+                && request.operation() instanceof Operation.Delivery second
+                && first.pendingLines().size() != second.pendingLines().size()) {
+            return listQuantities(first).equals(listQuantities(second));
+        }
+        return archived.equals(request);
+    }
+
+    private static List<Long> listQuantities(Operation.Delivery delivery) {
+        return Stream.concat(
+                        delivery.lines().stream().map(Line::quantity),
+                        delivery.pendingLines().stream().map(PendingLine::quantity))
+                .sorted()
+                .toList();
+    }
+
+    private void classifyOperation(RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        if (archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
+                .anyMatch(archived -> isSameRequest(archived, request))) {
+            return;
+        }
+        if (prunedHeaders.stream()
+                .anyMatch(pruned -> recorded.position() <= pruned.getLastPosition()
+                        && Block.mayContain(pruned, recorded.request().identity()))) {
+            prunedIdentities.add(request.identity());
+        } else {
+            missingOperations.add(recorded);
+        }
+    }
+}

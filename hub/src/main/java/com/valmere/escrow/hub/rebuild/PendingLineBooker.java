@@ -1,0 +1,52 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.PendingLines;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.NodeContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Books the pending delivery lines of a retired store, which has no node that could. Confined to the event loop. */
+record PendingLineBooker(NodeContext context, LedgerClient ledger, ArchiveStorage storage, PageSalvager salvager) {
+    /** Must fit one block. */
+    private static final int MAX_BATCH_SIZE = 2_000;
+
+    /** Appends a delivery for each line whose item exists. The store's history must be closed by a merge. */
+    CompletableFuture<Void> bookKnownLines(int store, long cursor) {
+        List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
+        return context.loop()
+                .runInBackground(() -> new PendingLineScanner().findUnresolvedLines(storage, extents))
+                .thenCompose(lines -> Futures.awaitAll(lines.stream().map(this::resolveLine)))
+                .thenApply(resolutions -> resolutions.stream()
+                        .flatMap(Optional::stream)
+                        .limit(MAX_BATCH_SIZE)
+                        .toList())
+                .thenCompose(batch -> batch.isEmpty()
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : salvager.appendOperations(store, cursor, batch)
+                                .thenCompose(_ -> bookKnownLines(store, cursor)));
+    }
+
+    private CompletableFuture<Optional<RecordedOperation>> resolveLine(PendingDeliveryLine pending) {
+        LedgerQuery query =
+                LedgerQuery.newBuilder().setGetItem(pending.getSku()).build();
+        return ledger.query(Skus.getShard(pending.getSku(), context.shardCount()), query, false)
+                .thenApply(result -> result.getItemsList().stream()
+                        .findAny()
+                        .map(item -> PendingLines.createResolution(
+                                pending,
+                                List.of(new Line(item.getKey(), pending.getQuantity(), pending.getUnitPrice()))))
+                        .map(request -> new RecordedOperation(
+                                0, context.loop().getWallTimeMs(), Mode.RECOVERY, request, null)));
+    }
+}

@@ -1,0 +1,76 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.PendingLines;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Finds the pending delivery lines that a store's archived history leaves unresolved. Blocking; used once. */
+final class PendingLineScanner {
+    private final List<PendingDeliveryLine> lines = new ArrayList<>();
+    private final Set<Identity> resolutions = new HashSet<>();
+
+    List<PendingDeliveryLine> findUnresolvedLines(ArchiveStorage storage, List<Extent> extents) throws IOException {
+        for (Extent extent : extents) {
+            if (isRelevant(storage.readHeader(extent))) {
+                storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
+            }
+        }
+        return lines.stream()
+                .filter(line -> !resolutions.contains(PendingLines.computeResolutionIdentity(line)))
+                .toList();
+    }
+
+    /**
+     * Returns {@code missingOperations} without the resolutions that would book a line twice: the history may have the same
+     * delivery from a branch that knew the item.
+     */
+    List<RecordedOperation> dropNeedlessResolutions(
+            List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
+            throws IOException {
+        Predicate<RecordedOperation> isResolution =
+                recorded -> recorded.request().identity().till().equals(PendingLine.TILL);
+        if (missingOperations.stream().noneMatch(isResolution)) {
+            return missingOperations;
+        }
+        missingOperations.stream().filter(isResolution.negate()).forEach(this::addOperation);
+        Set<Identity> neededIdentities = findUnresolvedLines(storage, extents).stream()
+                .map(PendingLines::computeResolutionIdentity)
+                .collect(Collectors.toSet());
+        return missingOperations.stream()
+                .filter(isResolution
+                        .negate()
+                        .or(recorded ->
+                                neededIdentities.contains(recorded.request().identity())))
+                .toList();
+    }
+
+    private static boolean isRelevant(BlockHeader header) {
+        return header.getPendingLineCount() > 0
+                || header.getTillsList().stream()
+                        .anyMatch(range -> range.getTill().equals(PendingLine.TILL));
+    }
+
+    private void addOperation(RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        if (request.operation() instanceof Operation.Delivery delivery) {
+            lines.addAll(PendingLines.listLines(request.identity(), delivery));
+            if (delivery.original() != null) {
+                resolutions.add(request.identity());
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.archive.query.RenderedResponses;
+import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.LogPage;
+import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.HttpRequest;
+import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
+import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.runtime.http.Routes;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** The HTTP endpoints of a rebuild and a salvage. */
+record RecoveryEndpoints(HistoryClient client, int shardCount) {
+    private static final long STEP_TIMEOUT_MS = 25_000;
+
+    /** One node runs all steps for a store, so they cannot overlap, and its history has a single writer. */
+    private static final int COORDINATOR_HUB = 1;
+
+    private record PageBody(@Nullable String page) {}
+
+    void registerRoutes(Routes routes) {
+        routes.add(
+                "POST",
+                "/v1/stores/{store}/rebuild",
+                Routes.Access.ADMIN,
+                List.of("resync", "salvaged_logs"),
+                this::rebuildStore);
+        routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
+        routes.add("POST", "/v1/stores/{store}/salvage", Routes.Access.ADMIN, this::salvagePage);
+    }
+
+    private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
+        StoreSeed.Target target = switch (request.getQueryParameter("resync")) {
+            case null -> StoreSeed.Target.TARGET_NEW_NODES;
+            case "merge" -> StoreSeed.Target.TARGET_NONE;
+            case "restart" -> StoreSeed.Target.TARGET_RUNNING_STORE;
+            default -> throw Problem.ofInvalidField("resync", "must be \"merge\", \"restart\" or absent");
+        };
+        int store = QueryParameters.getStore(request);
+        String logIds = request.getQueryParameter("salvaged_logs");
+        return callCoordinator(
+                store,
+                HistoryRequest.newBuilder()
+                        .setRebuildStore(store)
+                        .setRebuildTarget(target)
+                        .addAllSalvagedLogIds(logIds == null ? List.of() : List.of(logIds.split(",", -1))));
+    }
+
+    private CompletableFuture<HttpResponse> getStatus(HttpRequest request) {
+        int store = QueryParameters.getStore(request);
+        return client.callAnyHub(
+                        Keys.getHomeShard(store, shardCount),
+                        HistoryRequest.newBuilder().setGetSalvageStatus(store).build())
+                .thenApply(response -> RenderedResponses.toHttp(response.getRendered()));
+    }
+
+    private CompletableFuture<HttpResponse> salvagePage(HttpRequest request) {
+        int store = QueryParameters.getStore(request);
+        LogPage page = parsePage(request.getBody());
+        int pageStore = DecodedPage.parseBlock(page).getStore();
+        if (pageStore != store) {
+            throw Problem.ofInvalidField("page", "is from a log of store " + pageStore + ", not of store " + store);
+        }
+        return callCoordinator(store, HistoryRequest.newBuilder().setSalvagePage(page));
+    }
+
+    private static LogPage parsePage(byte[] body) {
+        try {
+            PageBody parsed = Json.MAPPER.readValue(body, PageBody.class);
+            if (parsed == null || parsed.page() == null) {
+                throw Problem.ofInvalidField("page", "is required");
+            }
+            return LogPage.parseFrom(Base64.getDecoder().decode(parsed.page()));
+        } catch (JacksonException | IllegalArgumentException | InvalidProtocolBufferException _) {
+            throw DecodedPage.describeMalformedPage();
+        }
+    }
+
+    private CompletableFuture<HttpResponse> callCoordinator(int store, HistoryRequest.Builder request) {
+        NodeId coordinator = NodeId.ofHub(COORDINATOR_HUB, Keys.getHomeShard(store, shardCount));
+        return client.callNode(coordinator, request.build(), STEP_TIMEOUT_MS)
+                .thenApply(response -> RenderedResponses.toHttp(response.getRendered()));
+    }
+}

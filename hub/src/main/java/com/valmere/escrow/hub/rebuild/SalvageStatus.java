@@ -1,0 +1,68 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import com.valmere.escrow.protocol.wire.HistoryEnd;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What the hubs have of one store's log, as the API returns it.
+ *
+ * @param lastOperationPosition the position of the last archived operation, or 0
+ * @param operationCount how many archived operations follow {@code prunedPosition}
+ * @param sessions in shard order
+ * @param stampPositions the positions at which a log's events tell which branch it is on
+ */
+public record SalvageStatus(
+        long archivedPosition,
+        long lastOperationPosition,
+        long lastOperationTimeMs,
+        long prunedPosition,
+        long operationCount,
+        List<ShardSession> sessions,
+        List<Long> stampPositions) {
+    /** {@code cursorFingerprint} is 0 if the shard does not know its event at {@code cursor}. */
+    public record ShardSession(
+            long epoch,
+            long cursor,
+            int cursorFingerprint,
+            long appliedDirective,
+            long lastDirective,
+            boolean isRetiring) {
+        static ShardSession of(MergedBranches shard) {
+            SessionView session = shard.getSession();
+            return new ShardSession(
+                    session.getEpoch(),
+                    session.getCursor(),
+                    shard.getCursorEvent().getFingerprint(),
+                    session.getAppliedDirective(),
+                    session.getLastDirective(),
+                    session.getIsRetiring());
+        }
+    }
+
+    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end, HistorySize size) {
+        EventStamp lastOperation = end.getLastOperation();
+        Set<Long> positions = new TreeSet<>(List.of(lastOperation.getPosition()));
+        for (MergedBranches shard : shards) {
+            positions.add(shard.getCursorEvent().getPosition());
+            for (StoreRebuild rebuild : shard.getRebuildsList()) {
+                positions.add(rebuild.getReportedPosition());
+                positions.add(rebuild.getSeed().getArchivedPosition());
+                positions.add(rebuild.getLastOperation().getPosition());
+            }
+        }
+        return new SalvageStatus(
+                end.getPosition(),
+                lastOperation.getPosition(),
+                lastOperation.getRecordedAtMs(),
+                size.prunedPosition(),
+                size.operationCount(),
+                shards.stream().map(ShardSession::of).toList(),
+                List.copyOf(positions));
+    }
+}

@@ -1,0 +1,28 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.protocol.Identity;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The result of salvaging one page of a log, as the API returns it.
+ *
+ * @param salvagedCount the operations that the history lacked, and now has
+ * @param reusedIdentityCount those of them under whose identity the history has another request too
+ * @param prunedIdentities the operations that were left out because pruned history may have held them
+ * @param completeThrough the history has the log's operations from the page's start through this position
+ */
+public record SalvagedPage(
+        long salvagedCount, long reusedIdentityCount, List<Identity> prunedIdentities, long completeThrough) {
+    public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), 0);
+
+    /** Returns the total of this page and a later one. */
+    public SalvagedPage addPage(SalvagedPage later) {
+        return new SalvagedPage(
+                salvagedCount + later.salvagedCount,
+                reusedIdentityCount + later.reusedIdentityCount,
+                Stream.concat(prunedIdentities.stream(), later.prunedIdentities.stream())
+                        .toList(),
+                later.completeThrough);
+    }
+}

@@ -1,0 +1,186 @@
+package com.valmere.escrow.hub.recordfile;
+
+import static com.valmere.escrow.protocol.Checksums.computeChecksum;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.hub.wire.RecordFileImage;
+import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.replication.Snapshot.FilePrefix;
+import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table in one append-only file, for the records that a shard keeps for ever. Each entry points to the previous
+ * one of its bucket, so memory holds only the newest offset of each bucket and a write buffer.
+ *
+ * <p>The file is replicated state: its bytes depend only on the sequence of puts. It is never synced here, because the
+ * replica syncs it with each snapshot, and the Raft log rebuilds the rest. Confined to the event loop.
+ */
+public final class RecordFile {
+    public static final String FILE_NAME = "records-v1";
+
+    /** 6 MB of memory when all are used. A lookup of an absent key reads one header per this many entries. */
+    private static final int BUCKET_COUNT = 1 << 18;
+
+    private static final int BUFFER_SIZE_BYTES = 64 << 10;
+    private static final long NO_OFFSET = -1;
+
+    /** Precedes an entry's key and value, and is followed by its own CRC-32C. */
+    private record Header(long previousOffset, int keyChecksum, int keySize, int valueSize, int valueChecksum) {
+        static final int SIZE_BYTES = Long.BYTES + 5 * Integer.BYTES;
+    }
+
+    private final Disk directory;
+    private final Consumer<CorruptStateException> corruptionListener;
+    private final Int2LongLinkedOpenHashMap headOffsetByBucket = new Int2LongLinkedOpenHashMap();
+    private final ByteArrayList buffer = new ByteArrayList();
+    private @Nullable DiskFile file;
+    private long writtenSizeBytes;
+
+    /** @param corruptionListener called before {@link #get} throws a {@link CorruptStateException} */
+    public RecordFile(Disk directory, Consumer<CorruptStateException> corruptionListener) {
+        this.directory = directory;
+        this.corruptionListener = corruptionListener;
+    }
+
+    public static List<FilePrefix> listFiles(RecordFileImage image) {
+        return image.getSizeBytes() == 0 ? List.of() : List.of(new FilePrefix(FILE_NAME, image.getSizeBytes()));
+    }
+
+    /** Replaces any earlier value of {@code key}. */
+    public void put(ByteString key, ByteString value) {
+        int keyChecksum = computeChecksum(key);
+        ByteBuffer entry = ByteBuffer.allocate(Header.SIZE_BYTES + key.size() + value.size())
+                .putLong(getHeadOffset(keyChecksum))
+                .putInt(keyChecksum)
+                .putInt(key.size())
+                .putInt(value.size())
+                .putInt(computeChecksum(value));
+        entry.putInt(computeChecksum(entry.duplicate().flip()));
+        key.concat(value).copyTo(entry);
+        headOffsetByBucket.put(Math.floorMod(keyChecksum, BUCKET_COUNT), writtenSizeBytes + buffer.size());
+        buffer.addElements(buffer.size(), entry.array());
+        if (buffer.size() >= BUFFER_SIZE_BYTES) {
+            flushBuffer();
+        }
+    }
+
+    public @Nullable ByteString get(ByteString key) {
+        int keyChecksum = computeChecksum(key);
+        for (long offset = getHeadOffset(keyChecksum); offset != NO_OFFSET; ) {
+            Header header = readHeader(offset);
+            if (header.keyChecksum() == keyChecksum) {
+                long keyOffset = offset + Header.SIZE_BYTES;
+                if (readVerified(keyOffset, header.keySize(), keyChecksum).equals(key)) {
+                    return readVerified(keyOffset + header.keySize(), header.valueSize(), header.valueChecksum());
+                }
+            }
+            offset = header.previousOffset();
+        }
+        return null;
+    }
+
+    /** Writes the buffer, so that the file holds the prefix that the image names. */
+    public RecordFileImage captureImage() {
+        flushBuffer();
+        RecordFileImage.Builder image = RecordFileImage.newBuilder().setSizeBytes(writtenSizeBytes);
+        headOffsetByBucket
+                .int2LongEntrySet()
+                .fastForEach(head -> image.addBuckets(head.getIntKey()).addHeadOffsets(head.getLongValue()));
+        return image.build();
+    }
+
+    /** Opens the file again, which a peer's snapshot may have replaced, and discards what follows the image. */
+    public void restoreImage(RecordFileImage image) throws IOException {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+        buffer.clear();
+        headOffsetByBucket.clear();
+        for (int i = 0; i < image.getBucketsCount(); i++) {
+            headOffsetByBucket.put(image.getBuckets(i), image.getHeadOffsets(i));
+        }
+        writtenSizeBytes = image.getSizeBytes();
+        if (writtenSizeBytes == 0) {
+            directory.delete(FILE_NAME);
+        } else if (getFile().getSize() < writtenSizeBytes) {
+            throw new CorruptStateException(FILE_NAME + " is shorter than " + writtenSizeBytes + " bytes");
+        } else {
+            getFile().truncate(writtenSizeBytes);
+        }
+    }
+
+    private long getHeadOffset(int keyChecksum) {
+        return headOffsetByBucket.getOrDefault(Math.floorMod(keyChecksum, BUCKET_COUNT), NO_OFFSET);
+    }
+
+    private Header readHeader(long offset) {
+        ByteBuffer bytes = readBytes(offset, Header.SIZE_BYTES);
+        Header header = new Header(bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.getInt());
+        if (computeChecksum(bytes.duplicate().flip()) != bytes.getInt()) {
+            throw reportCorruption(offset);
+        }
+        return header;
+    }
+
+    private ByteString readVerified(long offset, int sizeBytes, int expectedChecksum) {
+        ByteBuffer bytes = readBytes(offset, sizeBytes);
+        if (computeChecksum(bytes) != expectedChecksum) {
+            throw reportCorruption(offset);
+        }
+        return ByteString.copyFrom(bytes);
+    }
+
+    /** An entry is either all in the file or all in the buffer. */
+    private ByteBuffer readBytes(long offset, int sizeBytes) {
+        if (offset >= writtenSizeBytes) {
+            return ByteBuffer.wrap(buffer.elements()).slice((int) (offset - writtenSizeBytes), sizeBytes);
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
+        try {
+            getFile().read(offset, bytes);
+        } catch (EOFException | UnreadableDataException _) {
+            throw reportCorruption(offset);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + FILE_NAME + " at offset " + offset, e);
+        }
+        return bytes.flip();
+    }
+
+    private void flushBuffer() {
+        if (buffer.isEmpty()) {
+            return;
+        }
+        try {
+            getFile().write(writtenSizeBytes, ByteBuffer.wrap(buffer.elements(), 0, buffer.size()));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + FILE_NAME + " at offset " + writtenSizeBytes, e);
+        }
+        writtenSizeBytes += buffer.size();
+        buffer.clear();
+    }
+
+    private DiskFile getFile() throws IOException {
+        if (file == null) {
+            file = directory.openFile(FILE_NAME);
+        }
+        return file;
+    }
+
+    private CorruptStateException reportCorruption(long offset) {
+        CorruptStateException corruption = new CorruptStateException(FILE_NAME + " is corrupt at offset " + offset);
+        corruptionListener.accept(corruption);
+        return corruption;
+    }
+}

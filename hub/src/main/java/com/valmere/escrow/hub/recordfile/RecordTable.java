@@ -1,0 +1,27 @@
+package com.valmere.escrow.hub.recordfile;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of one kind in a {@link RecordFile}. {@code name} prefixes their keys, so it is part of the format. */
+public record RecordTable<T extends MessageLite>(RecordFile file, String name, Parser<T> parser) {
+    public void put(String key, T value) {
+        file.put(encodeKey(key), value.toByteString());
+    }
+
+    public @Nullable T find(String key) {
+        ByteString value = file.get(encodeKey(key));
+        try {
+            return value == null ? null : parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("record " + key + " of table " + name + " is malformed", e);
+        }
+    }
+
+    private ByteString encodeKey(String key) {
+        return ByteString.copyFromUtf8(name + '/' + key);
+    }
+}
