@@ -37,7 +37,7 @@ public final class ProcessTable {
 
     public Optional<ProcessHandle> findProcess(ProcessSpec spec) {
         return Optional.ofNullable(processesByIdentity.get(
-                List.of(spec.mainClass().getName(), spec.configFile().toString())));
+                List.of(spec.mainClass().getSimpleName(), spec.configFile().toString())));
     }
 
     /**
@@ -70,8 +70,12 @@ public final class ProcessTable {
         return PROC.resolve(Long.toString(process.pid()));
     }
 
+    /** Omits the class's package, which may differ in the version that an upgrade is about to stop. */
     private static List<String> getIdentity(List<String> arguments) {
-        return List.copyOf(
-                arguments.subList(Math.max(0, arguments.size() - IDENTITY_ARGUMENT_COUNT), arguments.size()));
+        if (arguments.size() < IDENTITY_ARGUMENT_COUNT) {
+            return List.of();
+        }
+        String mainClass = arguments.get(arguments.size() - IDENTITY_ARGUMENT_COUNT);
+        return List.of(mainClass.substring(mainClass.lastIndexOf('.') + 1), arguments.getLast());
     }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     private static final String[] STATE_MACHINES = {"..escrow.hub.ledger..", "..escrow.store.state.."};
     private static final String[] NODE_LOGIC = {
-        "..escrow.protocol..", "..escrow.replication..", "..escrow.directory..", "..escrow.store..", "..escrow.hub.."
+        "..escrow.protocol..", "..escrow.replication..", "..escrow.allowances..", "..escrow.store..", "..escrow.hub.."
     };
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
