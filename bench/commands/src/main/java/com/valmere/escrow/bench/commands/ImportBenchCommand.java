@@ -1,4 +1,4 @@
-package com.valmere.escrow.cli.bench;
+package com.valmere.escrow.bench.commands;
 
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.NewCatalog;
