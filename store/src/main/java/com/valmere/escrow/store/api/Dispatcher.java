@@ -13,6 +13,8 @@ import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.store.api.Endpoint.Call;
+import com.valmere.escrow.store.leader.Leader;
+import com.valmere.escrow.store.leader.Responses;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.wire.ForwardedCall;
 import com.valmere.escrow.store.wire.PeerRequest;

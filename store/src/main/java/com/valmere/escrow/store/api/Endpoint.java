@@ -3,6 +3,7 @@ package com.valmere.escrow.store.api;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.store.leader.Leader;
 import com.valmere.escrow.store.wire.Attempt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

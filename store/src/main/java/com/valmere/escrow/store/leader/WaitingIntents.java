@@ -1,4 +1,4 @@
-package com.valmere.escrow.store.api;
+package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.runtime.EventLoop;

@@ -1,4 +1,4 @@
-package com.valmere.escrow.store.api;
+package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Keys;
@@ -28,11 +28,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Renders responses. The body of an outcome depends on its log record alone, so a replay has the same bytes. */
-record Responses(int store, Catalog catalog) {
+public record Responses(int store, Catalog catalog) {
 
     private record RuleView(String operation, String appliesTo, String rule, String reason) {}
 
-    static HttpResponse listRules() {
+    public static HttpResponse listRules() {
         List<RuleView> rules = Arrays.stream(OperationRule.values())
                 .map(row -> new RuleView(
                         row.getType().getApiName(),
@@ -43,7 +43,7 @@ record Responses(int store, Catalog catalog) {
         return HttpResponse.ofJson(200, Map.of("rules", rules));
     }
 
-    static HttpResponse describeOverload(String detail) {
+    public static HttpResponse describeOverload(String detail) {
         return Problem.ofOverload(detail).toResponse();
     }
 

@@ -1,4 +1,4 @@
-package com.valmere.escrow.store.api;
+package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.protocol.OperationType;
@@ -40,8 +40,7 @@ public record AttemptParser(GiftCardHasher hasher) {
      * @return null if the leader must parse the body itself
      * @throws InvalidRequestException if the body is malformed
      */
-    @Nullable
-    Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body) {
+    public @Nullable Attempt parseEarly(@Nullable StoreState state, OperationType type, byte[] body) {
         if (state == null || type == OperationType.GIFT_CARD_ISSUE) {
             return null;
         }

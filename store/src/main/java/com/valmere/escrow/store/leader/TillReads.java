@@ -1,4 +1,4 @@
-package com.valmere.escrow.store.api;
+package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Identifiers;
@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a till's reads on the leader. Each passes a read barrier first, so it is linearizable. */
-final class TillReads {
+public final class TillReads {
     private record TillView(String till, @Nullable Long lastSequence) {}
 
     private record ItemView(
@@ -70,7 +70,7 @@ final class TillReads {
         this.parser = parser;
     }
 
-    CompletableFuture<HttpResponse> getOutcome(String till, String sequence) {
+    public CompletableFuture<HttpResponse> getOutcome(String till, String sequence) {
         Identity identity = new Identity(till, HttpRequest.parseInteger("sequence", sequence, 0, Long.MAX_VALUE));
         return committer.readState(() -> {
             LogRecord record = state.getLog().findOutcome(identity);
@@ -94,14 +94,14 @@ final class TillReads {
         });
     }
 
-    CompletableFuture<HttpResponse> getTill(String till) {
+    public CompletableFuture<HttpResponse> getTill(String till) {
         return readView(() -> {
             long lastSequence = state.getLog().getLastSequence(till);
             return new TillView(till, lastSequence < 0 ? null : lastSequence);
         });
     }
 
-    CompletableFuture<HttpResponse> listBlockedItems() {
+    public CompletableFuture<HttpResponse> listBlockedItems() {
         return readView(() -> Map.of(
                 "skus",
                 IntStream.rangeClosed(1, state.getShardCount())
@@ -112,7 +112,7 @@ final class TillReads {
                         .toList()));
     }
 
-    CompletableFuture<HttpResponse> getItem(String sku) {
+    public CompletableFuture<HttpResponse> getItem(String sku) {
         return readView(() -> {
             long key = state.getCatalog().findKey(sku);
             if (key == Catalog.UNKNOWN_ITEM) {
@@ -131,7 +131,7 @@ final class TillReads {
         });
     }
 
-    CompletableFuture<HttpResponse> listPendingDeliveries() {
+    public CompletableFuture<HttpResponse> listPendingDeliveries() {
         return readView(() -> Map.of(
                 "pending_lines",
                 state.getPendingDeliveries().getLines().stream()
@@ -139,7 +139,7 @@ final class TillReads {
                         .toList()));
     }
 
-    CompletableFuture<HttpResponse> getStatus(NodeId origin) {
+    public CompletableFuture<HttpResponse> getStatus(NodeId origin) {
         return readView(() -> new StatusView(
                 id.group(),
                 origin.toString(),
@@ -149,14 +149,14 @@ final class TillReads {
                 state.isSealed()));
     }
 
-    CompletableFuture<HttpResponse> getAccount(String account) {
+    public CompletableFuture<HttpResponse> getAccount(String account) {
         if (!Keys.isValidAccount(account)) {
             throw Problem.ofInvalidField("account", "must be 1 to " + Keys.MAX_ACCOUNT_LENGTH + " digits");
         }
         return readBalance(Keys.ofAccount(account));
     }
 
-    CompletableFuture<HttpResponse> lookUpGiftCard(byte[] body) {
+    public CompletableFuture<HttpResponse> lookUpGiftCard(byte[] body) {
         return readBalance(parser.parseGiftCardLookup(body));
     }
 

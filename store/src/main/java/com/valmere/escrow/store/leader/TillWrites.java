@@ -1,4 +1,4 @@
-package com.valmere.escrow.store.api;
+package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.protocol.GiftCardCodes;
 import com.valmere.escrow.protocol.Keys;
@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a till's writes on the leader. One that its slices cover takes a single Raft commit. */
-final class TillWrites {
+public final class TillWrites {
     private static final long CATALOG_POLL_INTERVAL_MS = 25;
 
     /** Covers nearly every redemption, and leaves a large balance to the other stores that share it. */
@@ -69,13 +69,13 @@ final class TillWrites {
     }
 
     /** @param attempt the parsed body, or null if it has yet to be parsed */
-    CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
+    public CompletableFuture<HttpResponse> serveWrite(OperationType type, byte[] body, @Nullable Attempt attempt) {
         long deadlineMs =
                 context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs();
         return attempt == null ? parseAndSubmit(type, body, deadlineMs) : submitWrite(attempt, deadlineMs);
     }
 
-    CompletableFuture<HttpResponse> servePrefetch(byte[] body) {
+    public CompletableFuture<HttpResponse> servePrefetch(byte[] body) {
         Prefetch prefetch = parser.createParser(state.getCatalog()).parsePrefetch(body);
         Long2LongLinkedOpenHashMap quantities = new Long2LongLinkedOpenHashMap();
         for (Line line : prefetch.lines()) {
@@ -90,7 +90,7 @@ final class TillWrites {
         return CompletableFuture.completedFuture(PREFETCH_RESPONSE);
     }
 
-    CompletableFuture<Result> discardPendingLines(String sku) {
+    public CompletableFuture<Result> discardPendingLines(String sku) {
         requireUpgrade();
         return submitter.committer().submitCommand(StoreCommand.newBuilder().setDiscardPendingSku(sku));
     }

@@ -1,4 +1,4 @@
-package com.valmere.escrow.store.api;
+package com.valmere.escrow.store.leader;
 
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
@@ -56,11 +56,11 @@ public final class Leader {
         waitingIntents.failAll();
     }
 
-    TillWrites getWrites() {
+    public TillWrites getWrites() {
         return writes;
     }
 
-    TillReads getReads() {
+    public TillReads getReads() {
         return reads;
     }
 }
