@@ -1,5 +1,9 @@
 package com.valmere.escrow.client;
 
+import com.valmere.escrow.client.failover.Attempt;
+import com.valmere.escrow.client.failover.Failover;
+import com.valmere.escrow.client.failover.IdempotentRequest;
+import com.valmere.escrow.client.failover.RetryPolicy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -7,10 +11,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +19,14 @@ import org.jspecify.annotations.Nullable;
  * abandoned: the request also goes to the next one, and the first final response wins. Thread-safe.
  */
 final class StoreNodes {
-    /** Both delays grow with the time that a request has taken, so that a long outage draws few attempts. */
-    private static final long MIN_SILENCE_NS = Duration.ofMillis(150).toNanos();
-
-    private static final long MIN_BACKOFF_NS = Duration.ofMillis(5).toNanos();
-    private static final long MAX_DELAY_NS = Duration.ofSeconds(2).toNanos();
+    private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+    private static final RetryPolicy.Delay BACKOFF = new RetryPolicy.Delay(10, Duration.ofMillis(5), MAX_DELAY);
+    private static final RetryPolicy.Delay HEDGE_DELAY = new RetryPolicy.Delay(2, Duration.ofMillis(150), MAX_DELAY);
 
     private final HttpClient httpClient;
     private final List<URI> nodes;
     private final String token;
-    private final Duration timeout;
+    private final RetryPolicy policy;
     private final PreferredNode preferredNode;
 
     /**
@@ -38,21 +37,6 @@ final class StoreNodes {
             @Nullable HttpResponse<byte[]> response,
             @Nullable String lastFailure) {}
 
-    private record Attempt(
-            int number, int nodeIndex, @Nullable HttpResponse<byte[]> response, String description) {
-        boolean wasForwarded() {
-            return response != null
-                    && response.headers().firstValue("Forwarded-To").isPresent();
-        }
-
-        boolean isFinal() {
-            return response != null
-                    && response.statusCode() != 408
-                    && response.statusCode() != 429
-                    && response.statusCode() < 500;
-        }
-    }
-
     StoreNodes(HttpClient httpClient, List<URI> nodes, String token, Duration timeout) {
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("nodes must have the URL of at least one node");
@@ -60,48 +44,23 @@ final class StoreNodes {
         this.httpClient = httpClient;
         this.nodes = List.copyOf(nodes);
         this.token = token;
-        this.timeout = timeout;
+        this.policy = new RetryPolicy(BACKOFF, HEDGE_DELAY, timeout);
         this.preferredNode = new PreferredNode(nodes.size());
     }
 
     /** Sends a POST of {@code body}, or a GET if it is null. An interrupt ends the wait, and stays set. */
     Exchange sendRequest(String path, byte @Nullable [] body) {
-        BlockingQueue<Attempt> completedAttempts = new LinkedBlockingQueue<>();
-        List<CompletableFuture<?>> attempts = new ArrayList<>();
-        int firstIndex = preferredNode.getIndex();
-        String lastFailure = null;
-        long startNs = System.nanoTime();
-        long nextAttemptNs = 0;
+        StoreRequest request = new StoreRequest(path, body);
         try {
-            for (long elapsedNs = 0; elapsedNs < timeout.toNanos(); elapsedNs = System.nanoTime() - startNs) {
-                if (elapsedNs >= nextAttemptNs) {
-                    int number = attempts.size();
-                    attempts.add(
-                            startAttempt(number, (firstIndex + number) % nodes.size(), path, body, completedAttempts));
-                    nextAttemptNs = elapsedNs + clampDelay(elapsedNs / 2, MIN_SILENCE_NS);
-                }
-                Attempt attempt = completedAttempts.poll(
-                        Math.min(nextAttemptNs, timeout.toNanos()) - elapsedNs, TimeUnit.NANOSECONDS);
-                if (attempt == null) {
-                    lastFailure = lastFailure == null ? "no node answered in time" : lastFailure;
-                } else if (attempt.isFinal()) {
-                    preferredNode.recordResponse(firstIndex, attempt.nodeIndex(), attempt.wasForwarded());
-                    return new Exchange(attempt.response(), lastFailure);
-                } else {
-                    lastFailure = attempt.description();
-                    if (attempt.number() == attempts.size() - 1) {
-                        long failedNs = System.nanoTime() - startNs;
-                        nextAttemptNs = failedNs + clampDelay(failedNs / 10, MIN_BACKOFF_NS);
-                    }
-                }
-            }
+            Failover.runRequest(policy, nodes.size(), request.firstIndex, request);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            lastFailure = "the thread was interrupted";
+            return new Exchange(null, "the thread was interrupted");
         } finally {
-            attempts.forEach(attempt -> attempt.cancel(true));
+            request.attempts.forEach(attempt -> attempt.cancel(true));
         }
-        return new Exchange(null, lastFailure);
+        boolean isFirstAttemptFinal = request.finalResponse != null && request.attempts.size() == 1;
+        return new Exchange(request.finalResponse, isFirstAttemptFinal ? null : request.lastFailure);
     }
 
     /** Sends one POST, and ignores its outcome. */
@@ -110,31 +69,55 @@ final class StoreNodes {
                 createRequest(preferredNode.getIndex(), path, body), HttpResponse.BodyHandlers.discarding());
     }
 
-    private static long clampDelay(long delayNs, long minDelayNs) {
-        return Math.min(Math.max(delayNs, minDelayNs), MAX_DELAY_NS);
-    }
-
-    private CompletableFuture<?> startAttempt(
-            int number, int nodeIndex, String path, byte @Nullable [] body, BlockingQueue<Attempt> completedAttempts) {
-        CompletableFuture<HttpResponse<byte[]>> pending =
-                httpClient.sendAsync(createRequest(nodeIndex, path, body), HttpResponse.BodyHandlers.ofByteArray());
-        pending.whenComplete((response, failure) -> {
-            String description =
-                    nodes.get(nodeIndex) + ": " + (response == null ? failure : "status " + response.statusCode());
-            completedAttempts.add(new Attempt(number, nodeIndex, response, description));
-        });
-        return pending;
+    private static boolean isRetryable(int status) {
+        return status == 408 || status == 429 || status >= 500;
     }
 
     private HttpRequest createRequest(int nodeIndex, String path, byte @Nullable [] body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(
                         nodes.get(nodeIndex).resolve(path))
                 .version(HttpClient.Version.HTTP_1_1)
-                .timeout(timeout)
+                .timeout(policy.timeout())
                 .header("Authorization", "Bearer " + token);
         if (body != null) {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         return request.build();
+    }
+
+    private final class StoreRequest implements IdempotentRequest<HttpResponse<byte[]>> {
+        private final String path;
+        private final byte @Nullable [] body;
+        private final int firstIndex = preferredNode.getIndex();
+        private final List<CompletableFuture<?>> attempts = new ArrayList<>();
+        private @Nullable HttpResponse<byte[]> finalResponse;
+        private String lastFailure = "no node answered in time";
+
+        StoreRequest(String path, byte @Nullable [] body) {
+            this.path = path;
+            this.body = body;
+        }
+
+        @Override
+        public CompletableFuture<HttpResponse<byte[]>> sendAttempt(int nodeIndex) {
+            CompletableFuture<HttpResponse<byte[]>> attempt =
+                    httpClient.sendAsync(createRequest(nodeIndex, path, body), HttpResponse.BodyHandlers.ofByteArray());
+            attempts.add(attempt);
+            return attempt;
+        }
+
+        @Override
+        public Decision handleAttempt(Attempt<HttpResponse<byte[]>> attempt) {
+            HttpResponse<byte[]> response = attempt.response();
+            if (response == null || isRetryable(response.statusCode())) {
+                lastFailure = nodes.get(attempt.nodeIndex()) + ": "
+                        + (response == null ? attempt.failure() : "status " + response.statusCode());
+                return Decision.RETRY;
+            }
+            boolean wasForwarded = response.headers().firstValue("Forwarded-To").isPresent();
+            preferredNode.recordResponse(firstIndex, attempt.nodeIndex(), wasForwarded);
+            finalResponse = response;
+            return Decision.FINISH;
+        }
     }
 }
