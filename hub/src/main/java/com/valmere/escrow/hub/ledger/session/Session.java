@@ -15,15 +15,21 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * The shard's record of one store. Its legal transitions are:
+ * The shard's record of one store. It starts PARTITIONED in epoch 0, and is <em>live</em> in the other two modes. These
+ * are all the legal transitions of its mode, and of its retirement:
  *
  * <pre>
- * any                    -> RECOVERY     {@link #beginEpoch}: the first complete report of a higher epoch
- * RECOVERY               -> CONNECTED    {@link #finishRecoveryIfSettled}
- * RECOVERY or CONNECTED  -> PARTITIONED  {@link #expire}: the leader's session timeout
+ * any                    -> RECOVERY     {@link #beginEpoch}: a complete report, a fence or a rebuild of a higher epoch
+ * RECOVERY               -> CONNECTED    {@link #finishRecoveryIfSettled}: no open claim, and the fence is applied
+ * RECOVERY or CONNECTED  -> PARTITIONED  {@link #expire}: a timeout, a quota, a restore, a fence or a rebuild
+ * any, while retiring    -> PARTITIONED  {@link #expire}: a forced retirement
+ * PARTITIONED            -> reclaimable  {@link #allowReclaim}: the reclaim delay; until the next epoch
+ *
+ * open                   -> retiring     {@link #beginRetirement}
+ * retiring or retired    -> retired      {@link #finishRetirement}: each epoch acknowledges the directive again
  * </pre>
  *
- * A session starts PARTITIONED in epoch 0. It is <em>live</em> in the other two modes.
+ * Commands are validated before they change a session, so any other transition is a bug, and halts the node.
  */
 public final class Session implements Holder {
     private final int store;
@@ -96,6 +102,7 @@ public final class Session implements Holder {
     }
 
     public void beginEpoch(long newEpoch) {
+        checkTransition(newEpoch > epoch, "begin epoch " + newEpoch);
         mode = SessionMode.SESSION_MODE_RECOVERY;
         epoch = newEpoch;
         isReclaimable = false;
@@ -134,6 +141,7 @@ public final class Session implements Holder {
     }
 
     public void expire(long nowMs) {
+        checkTransition(isLive() || (isRetiring && !isRetired), "expire");
         mode = SessionMode.SESSION_MODE_PARTITIONED;
         partitionedAtMs = nowMs;
     }
@@ -147,6 +155,7 @@ public final class Session implements Holder {
     }
 
     public void allowReclaim() {
+        checkTransition(!isLive(), "become reclaimable");
         isReclaimable = true;
     }
 
@@ -155,6 +164,7 @@ public final class Session implements Holder {
     }
 
     void beginRetirement() {
+        checkTransition(!isRetiring, "begin a second retirement");
         isRetiring = true;
     }
 
@@ -163,7 +173,15 @@ public final class Session implements Holder {
     }
 
     public void finishRetirement() {
+        checkTransition(isRetiring, "finish a retirement that has not begun");
         isRetired = true;
+    }
+
+    private void checkTransition(boolean isLegal, String transition) {
+        if (!isLegal) {
+            throw new IllegalStateException("the session of store " + store + " is " + mode + " in epoch " + epoch
+                    + ", and cannot " + transition);
+        }
     }
 
     public boolean hasOpenClaims() {

@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Bounds the memory that all stores together make a shard use. Unlike {@link StoreQuotas}, it counts a staged key at its
@@ -27,10 +28,10 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
         return sizeBytes;
     }
 
-    /** Returns why the shard cannot take {@code report}, or the empty string. */
-    public String findExcess(Session session, Report report) {
+    /** Returns why the shard cannot take {@code report}, if it exceeds the limit. */
+    public Optional<String> findExcess(Session session, Report report) {
         if (settings.isVersion1()) {
-            return "";
+            return Optional.empty();
         }
         long limitBytes = settings.getValues().getShardMemoryLimitBytes();
         // The last quarter is reserved for stores below an equal share, so that faulty stores cannot cut off the
@@ -42,9 +43,10 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
                 ? getStagedSizeBytes(List.of(report)) <= freeBytes
                 : canMerge(session, report, freeBytes);
         return fits
-                ? ""
-                : "all stores use " + sessions.getRetainedSizeBytes() + " bytes of this shard, this one uses "
-                        + session.getRetainedSizeBytes() + ", and shard_memory_limit_bytes is " + limitBytes;
+                ? Optional.empty()
+                : Optional.of(
+                        "all stores use " + sessions.getRetainedSizeBytes() + " bytes of this shard, this one uses "
+                                + session.getRetainedSizeBytes() + ", and shard_memory_limit_bytes is " + limitBytes);
     }
 
     private boolean canMerge(Session session, Report finalReport, long freeBytes) {

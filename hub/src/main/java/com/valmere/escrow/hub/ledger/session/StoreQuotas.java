@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Bounds the memory that one store can make a shard use: its staged reports, the accounts and gift cards that it has
@@ -52,13 +53,14 @@ public record StoreQuotas(EscrowTable table, Settings settings) {
         return sizeBytes;
     }
 
-    /** Returns why the store may not use {@code growthBytes} more, or the empty string. */
-    public String findExcess(Session session, long growthBytes) {
+    /** Returns why the store may not use {@code growthBytes} more, if that exceeds its limit. */
+    public Optional<String> findExcess(Session session, long growthBytes) {
         long usageBytes = session.getMemoryUsageBytes() + growthBytes;
         return growthBytes == 0 || usageBytes <= settings.getStoreMemoryLimitBytes()
-                ? ""
-                : "the store would use " + usageBytes + " bytes of this shard, and store_memory_limit_bytes is "
-                        + settings.getStoreMemoryLimitBytes();
+                ? Optional.empty()
+                : Optional.of(
+                        "the store would use " + usageBytes + " bytes of this shard, and store_memory_limit_bytes is "
+                                + settings.getStoreMemoryLimitBytes());
     }
 
     long countUnknownKeys(Report report) {

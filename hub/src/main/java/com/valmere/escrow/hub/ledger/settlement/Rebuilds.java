@@ -83,9 +83,9 @@ public final class Rebuilds {
         }
         int unusedIndex = findUnusedRebuild(session);
         EventStamp reportedEvent = session.getCursorEvent();
-        String defect = reportMerger.mergeFinalReport(session, report, seed.getEpoch());
-        if (!defect.isEmpty()) {
-            return Results.ofConflict(defect);
+        Optional<String> defect = reportMerger.mergeFinalReport(session, report, seed.getEpoch());
+        if (defect.isPresent()) {
+            return Results.ofConflict(defect.get());
         }
         RebuildsImage.Builder builder = image.toBuilder();
         if (unusedIndex >= 0
@@ -142,9 +142,9 @@ public final class Rebuilds {
                 || report.getEndPosition() != session.getCursor()) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the salvage");
         }
-        String defect = ReportValidator.findDefect(report, session, reportMerger.table());
-        if (!defect.isEmpty()) {
-            return Results.ofConflict(defect);
+        Optional<String> defect = ReportValidator.findDefect(report, session, reportMerger.table());
+        if (defect.isPresent()) {
+            return Results.ofConflict(defect.get());
         }
         if ((command.hasCorrection() || command.hasLostHistory()) && !recordCorrections(command)) {
             return Results.ofConflict("the range after position "

@@ -30,6 +30,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
@@ -68,22 +69,20 @@ public record ReportMerger(
         if (!changesState(report)) {
             return Results.ofOk();
         }
-        String defect = ReportValidator.findDefect(report, session, table);
-        if (!defect.isEmpty()) {
-            return Results.ofConflict(defect);
+        Optional<String> defect = ReportValidator.findDefect(report, session, table);
+        if (defect.isPresent()) {
+            return Results.ofConflict(defect.get());
         }
         List<Report> reports = new ArrayList<>(session.getFragments().listPredecessors(report));
         reports.add(report);
         long growthBytes = quotas.estimateGrowthBytes(reports, session);
-        String excess = quotas.findExcess(session, growthBytes);
-        if (excess.isEmpty()) {
-            excess = shardQuota.findExcess(session, report);
-        }
-        if (!excess.isEmpty()) {
+        Optional<String> excess =
+                quotas.findExcess(session, growthBytes).or(() -> shardQuota.findExcess(session, report));
+        if (excess.isPresent()) {
             if (session.isLive()) {
                 sessionCommands.expireSession(session);
             }
-            return Results.ofConflict(excess);
+            return Results.ofConflict(excess.get());
         }
         if (KeyRangeSums.hasNextFragment(report)) {
             session.getFragments().setReports(reports);
@@ -103,11 +102,12 @@ public record ReportMerger(
     /**
      * Merges what is known of a lost store, and restarts its session in {@code epoch}. The intents of {@code
      * finalReport} were accepted; staged ones are dropped, because no till learned their result.
-     * Returns what is wrong with {@code finalReport}, or the empty string.
+     *
+     * @return the defect of an invalid {@code finalReport}, which changes nothing
      */
-    String mergeFinalReport(Session session, Report finalReport, long epoch) {
-        String defect = ReportValidator.findDefect(finalReport, session, table);
-        if (!defect.isEmpty()) {
+    Optional<String> mergeFinalReport(Session session, Report finalReport, long epoch) {
+        Optional<String> defect = ReportValidator.findDefect(finalReport, session, table);
+        if (defect.isPresent()) {
             return defect;
         }
         finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));

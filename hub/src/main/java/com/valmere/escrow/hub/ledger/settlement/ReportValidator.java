@@ -10,7 +10,9 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a report before it changes anything, so that a faulty store cannot halt or corrupt a shard. */
 final class ReportValidator implements Consumer<KeySum> {
@@ -18,17 +20,17 @@ final class ReportValidator implements Consumer<KeySum> {
     private static final int MAX_CHARGE_SIZE_BYTES = 4 << 10;
 
     private final EscrowTable table;
-    private String defect = "";
+    private @Nullable String firstDefect;
 
     private ReportValidator(EscrowTable table) {
         this.table = table;
     }
 
-    /** Returns what is wrong with {@code report}, or the empty string. */
-    static String findDefect(Report report, Session session, EscrowTable table) {
+    /** Describes the first invalid field of {@code report}, if it has one. */
+    static Optional<String> findDefect(Report report, Session session, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table);
         validator.checkReport(report, session);
-        return validator.defect;
+        return Optional.ofNullable(validator.firstDefect);
     }
 
     private void checkReport(Report report, Session session) {
@@ -82,8 +84,8 @@ final class ReportValidator implements Consumer<KeySum> {
     }
 
     private void checkField(boolean isValid, String field, long value) {
-        if (!isValid && defect.isEmpty()) {
-            defect = "the report has an invalid " + field + ": " + value;
+        if (!isValid && firstDefect == null) {
+            firstDefect = "the report has an invalid " + field + ": " + value;
         }
     }
 }
