@@ -90,7 +90,10 @@ final class ChainOptions {
                 updateReceiver("webhook", settings.webhook(), webhookUrl, webhookCredentialFile));
     }
 
-    /** Keeps what no option replaces, except that another URL inherits neither the window nor the credential. */
+    /**
+     * Keeps the settings that no option replaces. A new URL inherits neither the deduplication window nor the
+     * credential.
+     */
     private @Nullable Receiver updateReceiver(
             String name, @Nullable Receiver current, @Nullable URI url, @Nullable Path credentialFile) {
         Receiver receiver = url == null || (current != null && current.url().equals(url))

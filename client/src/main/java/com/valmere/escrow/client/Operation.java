@@ -127,7 +127,7 @@ public sealed interface Operation {
         }
     }
 
-    /** Sets the store's stock records. Each quantity is what lies in the store, and may be 0. */
+    /** Sets the store's stock records. Each quantity is the physical stock in the store, and may be 0. */
     record Count(List<Line> lines) implements Operation {}
 
     record AccountSignup(String account) implements Operation {}
@@ -138,7 +138,7 @@ public sealed interface Operation {
     record SupplierCharge(String supplier, long amount) implements Operation {}
 
     record GiftCardPayment(String code, long amount) {
-        /** Omits the code, which is as good as money. */
+        /** Omits the code, because anyone who has it can spend the card. */
         @Override
         public String toString() {
             return "GiftCardPayment[amount=" + amount + "]";

@@ -24,7 +24,7 @@ public sealed interface Result {
             @JsonProperty("code") @Nullable String giftCardCode,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Line> foundLines)
             implements Result {
-        /** Omits the code, which is as good as money. */
+        /** Omits the code, because anyone who has it can spend the card. */
         @Override
         public String toString() {
             return "Accepted[store=" + store + ", position=" + position + ", mode=" + mode + "]";

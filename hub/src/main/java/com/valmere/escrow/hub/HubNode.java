@@ -72,7 +72,7 @@ public final class HubNode implements Node {
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
         Outbox.start(context, ledger, replica, submitter, settings.getOutboxSettings());
-        // A handover during an external action would leave that in doubt.
+        // A leadership transfer during an external action would leave that action in doubt.
         LeaderBalancer.start(
                 context,
                 replica,
@@ -88,7 +88,7 @@ public final class HubNode implements Node {
         return start(context, context, context, replicaFactory, settings);
     }
 
-    /** The same, with the gateway and the archive on event loops of their own. */
+    /** Like the other overload, but runs the gateway and the archive on their own event loops. */
     public static HubNode start(
             NodeContext context,
             NodeContext gatewayContext,

@@ -24,7 +24,7 @@ import java.util.List;
 public final class LocalCluster {
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(5);
 
-    /** Lets a superseded store take the seed of a salvage that has already finished. */
+    /** The time in which a superseded store adopts the seed of a salvage that has already finished. */
     private static final Duration SEED_TIMEOUT = Duration.ofSeconds(5);
 
     private final DeploymentDirectory directory;

@@ -39,7 +39,7 @@ public final class LocalLinks {
 
     private final Path directory;
     private final Path configFile;
-    /** Apart from the lock of the nodes, so that a cut does not wait for a node to start or to stop. */
+    /** Separate from the nodes' lock, so that a cut does not wait for a node to start or to stop. */
     private final LockFile lock;
 
     LocalLinks(Path directory) throws IOException {

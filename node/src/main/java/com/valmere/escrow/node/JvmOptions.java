@@ -60,7 +60,7 @@ public final class JvmOptions {
             "-XX:FreqInlineSize=120",
             "-XX:InlineSmallCode=800",
             "-XX:LoopUnrollLimit=0",
-            // The profiling code before it is compiled once, and with little inlining, which saves 4 MiB.
+            // Methods are compiled with profiling only once, and with little inlining, which saves 4 MiB.
             "-XX:Tier3DelayOn=100000",
             "-XX:C1MaxInlineSize=6",
             // On a busy machine, compilation and background work yield to the event loop. The values are nice values.
@@ -68,7 +68,7 @@ public final class JvmOptions {
             "-XX:VMThreadPriority=0",
             "-XX:CompilerThreadPriority=12",
             "-XX:JavaPriority1_To_OSPriority=8",
-            // That policy would warn that it may need root, which lowering a priority does not.
+            // Suppresses the priority policy's warning that it may need root. Lowering a priority does not.
             "-XX:-PrintWarnings",
             // Two JVM threads otherwise wake five times a second.
             "-XX:AsyncDeflationInterval=0",

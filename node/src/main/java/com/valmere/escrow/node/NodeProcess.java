@@ -37,7 +37,10 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeConfig config;
     private final NettyEventLoop loop;
 
-    /** Carries the peer connections. At a store it is {@link #loop}, because a commit there cannot afford two hand-offs. */
+    /**
+     * Carries the peer connections. At a store it is {@link #loop}, because a commit there cannot afford two hand-offs
+     * between threads.
+     */
     private final NettyEventLoop networkLoop;
 
     /** Runs a hub's archive. At a store it is {@link #loop}. */

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the accepted operations of the event log to the archive uploader, without the codes of gift cards. */
+/** Exposes the accepted operations of the event log to the archive uploader, without the codes of gift cards. */
 final class LogHistory implements HistorySource {
     private final StoreStateMachine stateMachine;
 

@@ -187,7 +187,10 @@ public final class StoreNode implements Node {
         previous.stop();
     }
 
-    /** Does a reconnection's work during the cut. Every node does, because any of them may lead when the link returns. */
+    /**
+     * Prepares the reports and the history for the reconnection during the cut. Every node does so, because any of them
+     * may lead when the link returns.
+     */
     private void prepareReconnection() {
         if (!stateMachine.hasState()) {
             return;

@@ -62,7 +62,8 @@ public final class Audit {
         long startNanos = System.nanoTime();
         for (int attempt = 0; ; attempt++) {
             AuditReport report = createReport(requestHubAudits("delay_ms=" + (attempt == 0 ? 0 : RETRY_DELAY_MS)));
-            // A store that still moves at the third attempt is selling, and more attempts would not change that.
+            // A store whose position still changes at the third attempt is selling, so further attempts cannot compare
+            // it either.
             boolean awaitsStores = slices != null && slices.hasUnsettledNodes() && attempt < 2;
             boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.isPassed() && !awaitsStores);
             if (isFinal || System.nanoTime() - startNanos >= timeout.toNanos()) {

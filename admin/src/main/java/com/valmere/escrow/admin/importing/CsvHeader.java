@@ -112,7 +112,7 @@ record CsvHeader(
         if (record.getFieldCount() != fieldNames.size()) {
             return false;
         }
-        // The last column is a number in every table, which spares data rows the comparison.
+        // The last column is a number in every table, so data rows skip the comparison.
         String lastValue = record.getField(fieldIndexes[fieldIndexes.length - 1]);
         return !lastValue.isEmpty()
                 && !Character.isDigit(lastValue.charAt(0))

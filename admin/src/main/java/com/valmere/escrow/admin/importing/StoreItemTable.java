@@ -63,7 +63,7 @@ final class StoreItemTable implements ImportTable {
     private final SpillFile entries = new SpillFile(BUCKET_COUNT, Entry.SIZE_BYTES);
     private final List<String> skus = new ArrayList<>();
     private final Map<String, Item> itemsByCanonicalSku = new HashMap<>();
-    /** Spares all but the first row of an item the validation of its sku. */
+    /** Caches validated skus, so that only the first row of an item pays for the validation. */
     private final Map<String, Item> itemsByCellText = new HashMap<>();
 
     private int rowCount;

@@ -24,8 +24,8 @@ public final class Installation {
     private Installation() {}
 
     /**
-     * Declares that the nodes of this process will run for about a minute, which repays neither a training run nor the
-     * optimizing compiler. Call it before the first node starts.
+     * Declares that the nodes of this process will run for about a minute, which is too short to amortize a training
+     * run or the optimizing compiler. Call it before the first node starts.
      */
     public static synchronized void declareShortRun() {
         isShortRun = true;

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** All that a {@link Salvage} needs of the outside, so that the simulation runs the real procedure. Calls block. */
+/** All I/O of a {@link Salvage}, so that the simulation runs the real procedure. Calls block. */
 public interface NodeAccess {
     record Response(int status, JsonNode body) {}
 

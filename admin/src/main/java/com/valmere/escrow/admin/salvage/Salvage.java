@@ -24,8 +24,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Brings every operation on a store's surviving logs into the history and the ledger, once, and starts the store's next
- * generation. It persists no state, so it can be interrupted and repeated at any point. No sale can be lost: a store takes a
- * seed, and a node deletes a preserved log, only if that seed names the log as salvaged.
+ * generation. It persists no state, so it can be interrupted and repeated at any point. No sale can be lost: a store
+ * adopts a seed, and a node deletes a preserved log, only if that seed names the log as salvaged.
  */
 public final class Salvage {
     /** Reads the first page of one log after a position. */
@@ -220,7 +220,7 @@ public final class Salvage {
                 .forEach(identity -> progressListener.accept("Store " + store + ": left out till " + identity.till()
                         + ", sequence " + identity.sequence() + "."));
         unverifiedLogs.add(isCurrent ? "the log of store " + store : name);
-        // The store restarts only if its log is named.
+        // The store restarts only if the seed lists its log as salvaged.
         return isCurrent ? Optional.of(page.logId()) : Optional.empty();
     }
 

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The HTTP calls of a salvage. Each is repeated at node after node until {@code timeout}, and a refusal throws a {@link
- * CommandException}.
+ * The HTTP calls of a salvage. Each is repeated at each node in turn until {@code timeout}, and a refusal throws a
+ * {@link CommandException}.
  */
 record SalvageClient(NodeAccess access, Duration timeout) {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);

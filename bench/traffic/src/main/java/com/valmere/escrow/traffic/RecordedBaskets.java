@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** Replays a user's own baskets in order, over and over. Each source starts at a basket of its own. */
+/** Replays a user's own baskets in order, cyclically. Each source starts at a basket of its own. */
 public final class RecordedBaskets implements BasketModel {
     private final List<List<Line>> baskets;
     private final List<Product> products;

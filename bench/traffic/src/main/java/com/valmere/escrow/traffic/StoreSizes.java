@@ -2,7 +2,7 @@ package com.valmere.escrow.traffic;
 
 import java.util.stream.IntStream;
 
-/** Divides the chain's sales among its stores. The largest store of a long chain is 3.4 times the median. */
+/** Divides the chain's sales among its stores. The largest store of a large chain is 3.4 times the median. */
 public final class StoreSizes {
     private static final double LARGEST_TO_MEDIAN = 3.4;
     private static final double GOLDEN_RATIO_FRACTION = 0.6180339887498949;

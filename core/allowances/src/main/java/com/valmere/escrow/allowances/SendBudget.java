@@ -15,7 +15,7 @@ final class SendBudget {
     private final EventLoop loop;
     private final double bytesPerMs;
     private final SequencedMap<NodeId, Runnable> waitingAnswers = new LinkedHashMap<>();
-    /** When the bytes that were sent so far are paid for. */
+    /** The time at which the rate limit has covered all bytes sent so far. */
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
 
     private boolean isTimerSet;
@@ -25,7 +25,10 @@ final class SendBudget {
         this.bytesPerMs = bytesPerMs;
     }
 
-    /** Runs {@code answer} once the budget allows. It replaces one that waits for the same client, and keeps its turn. */
+    /**
+     * Runs {@code answer} once the budget allows. It replaces one that waits for the same client, and keeps its queue
+     * position.
+     */
     void runWhenAllowed(NodeId client, Runnable answer) {
         waitingAnswers.put(client, answer);
         if (!isTimerSet) {

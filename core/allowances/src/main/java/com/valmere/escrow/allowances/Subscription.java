@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches a range of shards with long polls. A page says where it belongs, so a response may be lost, repeated or late.
- * Confined to the event loop.
+ * Fetches a range of shards with long polls. A page carries its own key range and index range, so a response may be
+ * lost, repeated or late. Confined to the event loop.
  */
 public final class Subscription {
     /** How long a subscription goes without an update before it repeats its request, to the fallbacks as well. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Recognizes a sku or an account number that a spreadsheet, a scanner or a typist has altered. */
+/** Recognizes a sku or an account number that a spreadsheet, a scanner or manual entry has altered. */
 public final class Identifiers {
     private record Defect(Pattern pattern, String description) {
         Defect(String regex, String description) {

@@ -21,7 +21,9 @@ public final class KeySumsBuilder {
     static final int OVERDRAFT = 4;
     static final int UNSOLD = 5;
 
-    /** Has no value, and keeps a sale's mask at one byte. The stock change is then {@code credited - spent}. */
+    /**
+     * A flag without a value, which keeps a sale's mask at one byte. The stock change is then {@code credited - spent}.
+     */
     static final int CARRIED = 6;
 
     static final int STANDBY_CHANGE = 7;

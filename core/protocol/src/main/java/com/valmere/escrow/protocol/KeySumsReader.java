@@ -22,7 +22,10 @@ public final class KeySumsReader {
         this.input = CodedInputStream.newInstance(sums.getRows().toByteArray());
     }
 
-    /** Returns whether the size of the rows allows the key count, which then bounds the work of reading them. */
+    /**
+     * Returns whether the key count is consistent with the size of the rows, which then bounds the work of reading
+     * them.
+     */
     public static boolean hasPlausibleKeyCount(KeySums sums) {
         int sizeBytes = sums.getRows().size();
         return sums.getKeyCount() >= sizeBytes / MAX_ROW_SIZE_BYTES && sums.getKeyCount() <= sizeBytes;
@@ -62,7 +65,7 @@ public final class KeySumsReader {
         }
     }
 
-    /** Takes sums with at least one key. */
+    /** Requires sums with at least one key. */
     static long getFirstKey(KeySums sums) {
         try {
             return sums.getRows().newCodedInput().readUInt64();

@@ -47,7 +47,7 @@ public enum Channel {
     /** The roaming allowance directory. */
     DIRECTORY(11, Scope.ANY, true);
 
-    /** Who may talk on a channel. The network drops any other message. */
+    /** Which nodes may use a channel. The network drops any other message. */
     public enum Scope {
         GROUP,
         HUBS,

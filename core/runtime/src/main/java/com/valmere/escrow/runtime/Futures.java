@@ -54,8 +54,8 @@ public final class Futures {
     }
 
     /**
-     * Runs {@code round} for ever, for at most a quarter of the time. The next one also waits for {@code intervalMs},
-     * unless the last one completed with true to say that work is left.
+     * Runs {@code round} indefinitely, for at most a quarter of the time. The next one also waits for {@code
+     * intervalMs}, unless the last one completed with true to say that work is left.
      */
     public static void repeatThrottled(EventLoop loop, long intervalMs, Supplier<CompletableFuture<Boolean>> round) {
         long startTimeMs = loop.getMonotonicTimeMs();

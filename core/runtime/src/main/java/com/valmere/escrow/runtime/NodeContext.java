@@ -3,7 +3,7 @@ package com.valmere.escrow.runtime;
 import java.util.random.RandomGenerator;
 
 /**
- * Everything through which a node reaches the outside. Production and the simulation differ only in this object.
+ * All of a node's I/O, time and randomness. Production and the simulation differ only in this object.
  *
  * @param disk the node's data directory
  * @param random cryptographically strong in production, and seeded in the simulation

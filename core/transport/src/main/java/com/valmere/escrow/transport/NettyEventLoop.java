@@ -83,7 +83,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             try {
                 nettyLoop.execute(() -> execute(task));
             } catch (RejectedExecutionException _) {
-                // The loop is closed, and background work that outlived it has no one to report to.
+                // The loop is closed, so the result of background work that outlived it is discarded.
             }
         }
     }
@@ -128,7 +128,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     /** The priority takes effect on a store node, whose JVM options map it to a nice value. */
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+    @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
     private static ForkJoinWorkerThread createBackgroundThread(ForkJoinPool pool) {
         ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
         thread.setPriority(Thread.MIN_PRIORITY);

@@ -97,7 +97,7 @@ final class ImportEndpoints {
         });
     }
 
-    /** Every shard has a session for every store, so this asks one that the batch needs anyway. */
+    /** Every shard has a session for every store, so this queries a shard to which the batch is sent anyway. */
     private CompletableFuture<Void> checkStores(Batch batch) {
         if (batch.fieldsByStore().isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -128,7 +128,7 @@ final class ImportEndpoints {
                                 .reduce(ImportCounts.ZERO, ImportCounts::addCounts)));
     }
 
-    /** Only demand and names overwrite anything. */
+    /** Only imports of demand and of names overwrite existing values. */
     private CompletableFuture<CommandResult> submitCommand(ShardCommand command, HttpRequest request) {
         return command.command().hasImportDemand()
                         || command.command().getImportItems().getUpdatesNames()

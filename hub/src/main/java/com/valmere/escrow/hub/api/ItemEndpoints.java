@@ -147,7 +147,10 @@ final class ItemEndpoints {
                         .thenCompose(result -> readItem(request, sku, getStatus(result))));
     }
 
-    /** Fails if {@code put} would create an item by mistake. Items are never removed, so no race defeats the check. */
+    /**
+     * Fails if {@code put} would create an item by mistake. Items are never removed, so the check cannot race with a
+     * removal.
+     */
     private CompletableFuture<Void> checkCreation(PutItem.Builder put, HttpRequest request) {
         String sku = put.getSku();
         boolean isValidNewSku = request.getBooleanParameter("verbatim")

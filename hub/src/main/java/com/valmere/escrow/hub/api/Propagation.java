@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Waits until the connected stores have taken in a change that was made at the hub. */
+/** Waits until the connected stores have applied a change that was made at the hub. */
 final class Propagation {
     private static final long POLL_INTERVAL_MS = 20;
     private static final long DEFAULT_TIMEOUT_MS = 10_000;

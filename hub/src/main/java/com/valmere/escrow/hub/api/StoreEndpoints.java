@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Lists, opens and retires stores. A store has one session per shard, and is shown as the worst of them. */
+/** Lists, opens and retires stores. A store has one session per shard, and is shown in the worst of their modes. */
 final class StoreEndpoints {
     private static final long MAX_POSITION = 1L << 53;
 

@@ -50,7 +50,7 @@ final class AuditCoordinator {
         this.id = context.random().nextLong();
     }
 
-    /** Never fails. {@code delayMs} becomes {@code AuditCut.delay_ms}. */
+    /** The future never fails. {@code delayMs} becomes {@code AuditCut.delay_ms}. */
     CompletableFuture<HubAudit> auditHub(int delayMs, CompareOptions options) {
         return runSession(cut -> runStep(AuditRequest.newBuilder().setSum(cut.setDelayMs(delayMs)))
                         .thenCompose(sums -> runStep(AuditRequest.newBuilder().setCompare(options))
@@ -72,7 +72,7 @@ final class AuditCoordinator {
                 }));
     }
 
-    /** A checkpoint never goes back, and never passes what some shard has not merged. */
+    /** A checkpoint position never decreases, and never exceeds any shard's merged position. */
     private static PositionsByStore chooseCheckpoint(AuditCut.Builder cut, List<PositionsByStore> oldHistoryByNode) {
         long[] positions = new long[Positions.getStoreLimit(cut.getEndsList())];
         Arrays.setAll(

@@ -4,7 +4,7 @@ import com.valmere.escrow.hub.wire.PositionsByStore;
 import java.util.Arrays;
 import java.util.List;
 
-/** Reads and writes {@link PositionsByStore}. A store beyond its end is at position 0. */
+/** Reads and writes {@link PositionsByStore}. A store beyond the end of the list is at position 0. */
 final class Positions {
     private Positions() {}
 

@@ -47,10 +47,10 @@ public final class ExcessReturnFinder {
     private static final long CHECKPOINT_INTERVAL_MS = 30_000;
     private static final int MAX_WAITING_READ_COUNT = 64;
 
-    /** The work that is left on the sales of one store. */
+    /** The reversals of one store's sales that have yet to be checked. */
     private static final class Backlog {
         final ArrayList<Reversal> unchecked = new ArrayList<>();
-        /** Those whose original seems pruned, and may instead be in history that this node has yet to fetch. */
+        /** The reversals whose original seems pruned, but may be in history that this node has yet to fetch. */
         final ArrayList<Reversal> deferred = new ArrayList<>();
         /** The originals that are listed as missing are not in the archive through this position. */
         long searchedPosition;

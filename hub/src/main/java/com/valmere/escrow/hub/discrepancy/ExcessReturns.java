@@ -129,7 +129,7 @@ final class ExcessReturns {
         removeById(ReversedSale.computeId(original));
     }
 
-    /** Lists that returns at {@code store} are left out. */
+    /** Adds an entry which says that some excess returns of {@code store} are not listed. */
     synchronized void markIncomplete(int store) {
         excessById.put(
                 store,
@@ -170,7 +170,7 @@ final class ExcessReturns {
     }
 
     private Usage updateUsage(ExcessReturn excess, int sign) {
-        // The excess itself takes about as much as its reversals.
+        // The excess record takes about as much memory as its reversals.
         long sizeBytes = 2L * sign * estimateSizeBytes(excess.getReversalsList());
         Usage usage = usageByStore.computeIfAbsent(getStore(excess), _ -> new Usage());
         usage.sizeBytes += sizeBytes;

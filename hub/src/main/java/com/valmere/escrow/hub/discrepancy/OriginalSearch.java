@@ -71,7 +71,7 @@ final class OriginalSearch {
         try {
             return new OperationScanner(storage).findOperations(List.of(extent), candidates);
         } catch (MalformedBlockException e) {
-            // Its checksums are valid, so a retry would fail for ever.
+            // The block's checksums are valid, so no repair will replace it, and every retry would fail.
             LOGGER.warn("Treating the originals in {} as missing: {}", extent, e.getMessage());
             return List.of();
         }

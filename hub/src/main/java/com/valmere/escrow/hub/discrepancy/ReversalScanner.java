@@ -168,7 +168,8 @@ public final class ReversalScanner {
                     .forEachRemaining(recorded -> Optional.ofNullable(createReversal(extent.store(), recorded))
                             .ifPresent(reversals::add));
         } catch (MalformedBlockException e) {
-            // Its checksums are valid, so no repair will come, and it must not hold up the other stores.
+            // The block's checksums are valid, so no repair will replace it. It must not block the scan of the other
+            // stores.
             LOGGER.warn("Skipping the reversals of {}: {}", extent, e.getMessage());
         }
     }

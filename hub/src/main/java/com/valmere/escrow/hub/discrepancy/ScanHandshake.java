@@ -92,7 +92,7 @@ record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient 
             }
             return true;
         } catch (MalformedBlockException _) {
-            // Its checksums are valid, so a retry would fail for ever.
+            // The block's checksums are valid, so no repair will replace it, and every retry would fail.
             return false;
         }
     }

@@ -238,7 +238,7 @@ final class Shard {
         denials.liftStaleMarkers(escrow);
         long oldExclusive = escrow.getTotalExclusive();
         borrows.serveBorrowers(escrow, !hasRemoval);
-        // The report of a borrower's sale rebalances the key. Doing that now could recall the units before they are
+        // The report of a borrower's sale rebalances the key. Rebalancing now could recall the units before they are
         // sold.
         boolean awaitsSale =
                 escrow.getTotalExclusive() > oldExclusive || borrows.getKeys().contains(key);

@@ -14,10 +14,10 @@ import com.valmere.escrow.hub.wire.ActionProgress.State;
  * </ul>
  */
 final class AttemptRules {
-    /** A key that expires during an attempt is as useless as an expired one. It also allows for clock skew. */
+    /** A key must not expire while an attempt runs. The margin also allows for clock skew. */
     static final long KEY_EXPIRY_MARGIN_MS = 60_000;
 
-    /** Bounds what one wrong {@code Retry-After} can delay. */
+    /** Bounds the delay that one wrong {@code Retry-After} can cause. */
     static final long MAX_RETRY_AFTER_MS = 3_600_000;
 
     private AttemptRules() {}
@@ -73,7 +73,7 @@ final class AttemptRules {
         return keyAgeMs < receiver.deduplicationWindowMs() - KEY_EXPIRY_MARGIN_MS;
     }
 
-    /** Request Timeout, Too Early and Too Many Requests: the receiver did nothing, and invites another attempt. */
+    /** Request Timeout, Too Early and Too Many Requests: the receiver did nothing, and allows another attempt. */
     private static boolean isDeferral(int status) {
         return status == 408 || status == 425 || status == 429;
     }

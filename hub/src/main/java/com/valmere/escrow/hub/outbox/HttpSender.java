@@ -2,7 +2,7 @@ package com.valmere.escrow.hub.outbox;
 
 import java.util.concurrent.CompletableFuture;
 
-/** The outbox's only access to the outside, so that a simulation can replace it. */
+/** The outbox's only network access, so that a simulation can replace it. */
 public interface HttpSender {
     /** The longest that one request may take. */
     long TIMEOUT_MS = 10_000;

@@ -118,7 +118,8 @@ public final class Outbox {
 
     private void queueNewActions() {
         Collection<ExternalAction> pendingActions = ledger.getPendingActions().values();
-        // An id leaves knownActionIds when it is next due after the action ended, so equal sizes hide nothing for long.
+        // The id of an ended action leaves knownActionIds when it is next due, so equal sizes delay a new action only
+        // until then.
         if (pendingActions.size() == knownActionIds.size()) {
             return;
         }

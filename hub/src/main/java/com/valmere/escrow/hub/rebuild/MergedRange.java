@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * What one shard has merged of a surviving log, in the generation of one of its pages. The ledger has only sums, so the
- * log's events at two positions must tell: the last one that the shard got, and the last archived operation.
+ * range is inferred from the log's events at two positions: the last one that the shard received, and the last archived
+ * operation.
  */
 record MergedRange(StoreRebuild rebuild, DecodedPage page) {
     /** The range is empty if the shard has no record of the page's generation, as after a restore of the hubs. */
@@ -38,8 +39,8 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
     }
 
     /**
-     * Adds to {@code report} what turns the shard's sums for the page's positions into those of the history. An operation
-     * that this removes is then salvaged like any other. Returns the corrected range, if there is one.
+     * Adds to {@code report} the difference between the history's sums and the shard's sums for the page's positions.
+     * An operation that this removes is then salvaged like any other. Returns the corrected range, if there is one.
      *
      * @param lostPosition the end of the positions that {@link #removeLostHistory} corrects instead, or 0
      */
@@ -124,7 +125,10 @@ record MergedRange(StoreRebuild rebuild, DecodedPage page) {
                 : getArchivedPosition();
     }
 
-    /** A log of another branch shares a prefix with the shard's, and records the rest only after that one has ended. */
+    /**
+     * A log of another branch shares a prefix with the shard's branch. Its other events were recorded after that branch
+     * had ended.
+     */
     private boolean isMerged(RecordedOperation recorded) {
         return hasReportedEvent()
                 || recorded.recordedAtMs() <= rebuild.getReportedEvent().getRecordedAtMs();

@@ -93,7 +93,7 @@ record PageSalvager(
         });
     }
 
-    /** Two hubs that append different blocks at one position would differ for ever. */
+    /** Two hubs that append different blocks at one position would differ permanently. */
     private CompletableFuture<Void> requireSoleWriter(int store) {
         HistoryRequest request =
                 HistoryRequest.newBuilder().setGetClosedPosition(store).build();

@@ -139,7 +139,9 @@ final class RebuildCommands {
         reports.get(index).addEffects(recorded);
     }
 
-    /** Only the two operations next to the cursor decide, so that an earlier jump of the store's clock does not. */
+    /**
+     * Compares only the two operations next to the cursor, so that an earlier jump of the store's clock has no effect.
+     */
     private void compareWithCursor(int index, RecordedOperation recorded) {
         EventStamp cursor = shards.get(index).getCursorEvent();
         if (cursor.getRecordedAtMs() == 0 || previousPosition >= cursor.getPosition()) {

@@ -4,7 +4,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 
-/** What an archived operation did to its store's stock records. A count sets a record, and is no change. */
+/** What an archived operation did to its store's stock records. A count sets a record, so it has no delta. */
 final class StockChanges {
     private StockChanges() {}
 

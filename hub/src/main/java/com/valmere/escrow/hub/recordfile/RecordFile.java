@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table in one append-only file, for the records that a shard keeps for ever. Each entry points to the previous
- * one of its bucket, so memory holds only the newest offset of each bucket and a write buffer.
+ * A hash table in one append-only file, for the records that a shard keeps permanently. Each entry points to the
+ * previous one of its bucket, so memory holds only the newest offset of each bucket and a write buffer.
  *
  * <p>The file is replicated state: its bytes depend only on the sequence of puts. It is never synced here, because the
  * replica syncs it with each snapshot, and the Raft log rebuilds the rest. Confined to the event loop.

@@ -56,7 +56,7 @@ final class BulkQueue {
         return entry.result();
     }
 
-    /** Passes to {@code log} the commands for which there is room. */
+    /** Passes to {@code log} the commands that fit within the in-flight limit. */
     void admitCommands(Function<LedgerCommand, CompletableFuture<CommandResult>> log) {
         while (!entries.isEmpty()) {
             int index = findNextIndex();

@@ -87,7 +87,7 @@ public final class LedgerRouter implements LedgerClient {
                 getRetryDeadlineMs());
     }
 
-    /** An election takes a fraction of the time for which a read would wait for the dead leader. */
+    /** An election takes a fraction of the timeout for which a read would wait for the failed leader. */
     private void abandonOnLeaderChange(int shard, NodeId leader, CompletableFuture<LedgerResponse> response) {
         EventLoop.Timer timer = context.loop().scheduleRepeatedly(RETRY_DELAY_MS, () -> {
             NodeId currentLeader = leaders.getLeader(shard);

@@ -41,7 +41,9 @@ final class DirectiveRelay {
         context.network().subscribe(Channel.STORE_LEADERS, (_, payload) -> recordStoreLeaders(payload));
     }
 
-    /** Tells all three replicas which node leads each store. Only the shard's leader learns that from reports. */
+    /**
+     * Announces to all three replicas which node leads each store. Only the shard's leader learns that from reports.
+     */
     void announceStoreLeaders(Collection<StoreLink> links) {
         StoreLeaders.Builder leaders = StoreLeaders.newBuilder();
         for (StoreLink link : links) {

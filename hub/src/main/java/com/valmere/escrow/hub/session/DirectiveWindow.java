@@ -8,8 +8,8 @@ import java.util.function.IntConsumer;
  * Flow control for one session's directives: which have been sent, how many bytes of them the store has not yet
  * applied, and for how long it has applied none.
  *
- * <p>No timer can tell a slow link from a loss. So each bulk reply has an increasing marker, and the store returns the
- * last one that it received. The timers do not run while the oldest unapplied batch's marker is above that.
+ * <p>No timer can distinguish a slow link from a loss. So each bulk reply has an increasing marker, and the store
+ * returns the last one that it received. The timers do not run while the oldest unapplied batch's marker is above that.
  */
 final class DirectiveWindow {
     /** Bounds the wait of a recall for a store that never confirms a marker. A full window needs this at 256 kbit/s. */
@@ -38,7 +38,7 @@ final class DirectiveWindow {
         this.sizeChangeListener = sizeChangeListener;
     }
 
-    /** Takes in the session's current epoch and acknowledgements. */
+    /** Records the session's current epoch and acknowledgements. */
     void update(SessionView session, long nowMs) {
         if (session.getEpoch() != epoch) {
             epoch = session.getEpoch();
@@ -55,7 +55,10 @@ final class DirectiveWindow {
         }
     }
 
-    /** Returns the marker of a bulk reply that is sent now. As a time, it is unlikely to equal an earlier leader's. */
+    /**
+     * Returns the marker of a bulk reply that is sent now. It is a timestamp, and therefore unlikely to equal an
+     * earlier leader's.
+     */
     long createMarker(long nowMs) {
         sentMarker = Math.max(sentMarker + 1, nowMs);
         markerSendTimeMs = nowMs;
@@ -72,7 +75,7 @@ final class DirectiveWindow {
         sentDirective = lastDirective;
     }
 
-    /** Takes in the marker of a complete report. Only a store that receives lease renewals sends such a report. */
+    /** Records the marker of a complete report. Only a store that receives lease renewals sends such a report. */
     void recordDelivery(long bulkMarker, long nowMs) {
         if (isOldestBatchInTransit() && nowMs - transitStartMs < MAX_TRANSIT_TIME_MS) {
             resendTimerStartMs = nowMs;

@@ -35,7 +35,7 @@ final class ReplySender {
     private static final int MAX_BURST_SIZE_BYTES = 256 << 10;
     private static final long PACING_INTERVAL_MS = 4;
 
-    /** Less than this crosses any link in a moment, so a missing acknowledgement means a loss. */
+    /** Fewer bytes than this cross any link quickly, so a missing acknowledgement means a loss. */
     private static final int SMALL_FLIGHT_SIZE_BYTES = 8 << 10;
 
     private final NodeContext context;

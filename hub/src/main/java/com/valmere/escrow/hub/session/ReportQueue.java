@@ -100,7 +100,7 @@ final class ReportQueue {
         while (!link.hasSubmittedBulkReport && !link.waitingReports.isEmpty()) {
             ReceivedReport received = link.waitingReports.remove();
             waitingCost -= CommandCosts.getCost(received.report());
-            // The ledger can judge a report only after it has applied the store's earlier ones.
+            // The ledger can validate a report only after it has applied the store's earlier ones.
             if (link.submittedReportCount > 0 || ledger.changesState(received.report())) {
                 submitReport(link, received);
             } else if (unconfirmedRenewals.size() < MAX_RENEWAL_COUNT) {

@@ -2,5 +2,5 @@ package com.valmere.escrow.hub.session;
 
 import com.valmere.escrow.runtime.NodeId;
 
-/** The way back to a store node: through {@code gateway}, to the store's node number {@code replica}. */
+/** The return route to a store node: through {@code gateway}, to the store's node number {@code replica}. */
 record Route(NodeId gateway, int replica) {}

@@ -63,7 +63,8 @@ public final class JdkHttpSender implements HttpSender {
     }
 
     private CompletableFuture<Result> sendRequest(HttpRequest.Builder request, byte[] body) {
-        // Set by whichever is first: the client when it takes the body, or a failure, which then withholds the body.
+        // Decides the race between the HTTP client reading the body and a failure. If the failure wins, the body is
+        // never sent.
         AtomicBoolean isBodyClaimed = new AtomicBoolean();
         CompletableFuture<Result> result = new CompletableFuture<>();
         CompletableFuture<?> exchange = getClient()

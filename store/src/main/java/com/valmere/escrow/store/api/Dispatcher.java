@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * every write has an identity. Confined to the event loop.
  */
 final class Dispatcher {
-    /** Lets a till leave a follower, which may have lost its leadership because it is slow. */
+    /** Lets a till switch away from a follower, which may have lost its leadership because it is slow. */
     private static final String FORWARDED_TO_HEADER = "Forwarded-To";
 
     private static final int MAX_OPEN_CALL_COUNT = 8_192;
@@ -239,7 +239,7 @@ final class Dispatcher {
             return CompletableFuture.failedFuture(
                     new UnavailableException(context.id() + " does not serve " + forwarded.getPathTemplate()));
         }
-        // The follower does the retrying.
+        // The follower retries the call.
         return openCall(
                         new Call(
                                 endpoint,

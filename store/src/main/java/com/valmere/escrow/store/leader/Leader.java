@@ -8,7 +8,7 @@ import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
 
-/** The soft state of one term of leadership. It is dropped whole when the term ends, and nothing is lost with it. */
+/** The soft state of one term of leadership. It holds no durable data, and is discarded when the term ends. */
 public final class Leader {
     private final Committer committer;
     private final WaitingIntents waitingIntents;

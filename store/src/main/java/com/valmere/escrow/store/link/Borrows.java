@@ -69,7 +69,7 @@ public final class Borrows {
                 .toList();
     }
 
-    /** Adds a need, or renews one without changing its turn. */
+    /** Adds a need, or renews one without changing its queue position. */
     public void addNeed(long key, Waiter waiter, long quantity) {
         Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
         demand.needs.merge(
@@ -84,7 +84,10 @@ public final class Borrows {
         }
     }
 
-    /** Borrows up to {@code quantity} ahead of a sale. Of an account, it settles for whatever can be obtained. */
+    /**
+     * Borrows up to {@code quantity} ahead of a sale. For an account, it accepts any smaller quantity that is
+     * obtainable.
+     */
     public void prefetchKey(long key, long quantity) {
         if (state.getSlices().getExclusive(key) >= quantity
                 || !state.getSessionOfKey(key).canBorrow(key)

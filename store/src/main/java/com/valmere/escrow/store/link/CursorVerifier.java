@@ -50,7 +50,7 @@ public final class CursorVerifier {
         }
         Session session = state.getSession(reply.getShard());
         if (reply.getCursor() < state.getSeed().getPosition()) {
-            // The shard was restored from a backup that precedes the seed. Only its fence means anything.
+            // The shard was restored from a backup that precedes the seed. Only its fence is valid.
             return reply.getEpoch() > session.getEpoch();
         }
         if (reply.getCursor() > state.getLog().getPosition()) {

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the hub node to which the store talks: its home shard's node at its home hub or, while that one fails, at
- * another hub. It stays away from a gateway that it has demoted, for longer each time. The choice affects only latency, and replies count whichever gateway they come from.
+ * another hub. It avoids a gateway that it has demoted, with a backoff that grows each time. The choice affects only
+ * latency, and replies count whichever gateway they come from.
  */
 public final class Gateways {
     private static final Logger LOGGER = LoggerFactory.getLogger(Gateways.class);

@@ -272,7 +272,8 @@ public final class HubLink {
             link.stagingTarget = position;
         }
         if (link.stagingTarget - reply.getCursor() > maxUnstagedEventCount) {
-            // A short rest is not staged: it would queue behind other stores' backlogs while the new lease runs.
+            // A short backlog is sent with the new epoch's first report. As a partial report, it would queue behind
+            // other stores' backlogs while the new lease runs.
             if (link.stagingTarget - reporter.getWindow(link.shard).getNextStartPosition() > maxUnstagedEventCount) {
                 reporter.requestReport(link.shard);
             }
@@ -300,8 +301,8 @@ public final class HubLink {
     }
 
     /**
-     * Stops a store that a shard is ahead of for good: its next positions would reach the cursor, and be skipped. A
-     * deposed leader sees the same, but cannot commit.
+     * Stops a store whose log ends before a shard's cursor: the shard would skip its next positions. A deposed leader
+     * sees the same state, but cannot commit.
      */
     private void handleLaterState(ShardLink link, Reply reply) {
         if (state.isSuperseded()) {

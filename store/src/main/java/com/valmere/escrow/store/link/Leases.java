@@ -5,8 +5,8 @@ import com.valmere.escrow.store.wire.LeaseNotice;
 import java.util.Arrays;
 
 /**
- * When the store's lease with each shard lapses, on this node's monotonic clock. The leader tells its followers what is
- * left, so that its successor neither changes the mode nor extends a lease. A restarted node holds none.
+ * When the store's lease with each shard lapses, on this node's monotonic clock. The leader tells its followers the
+ * remaining time, so that its successor neither changes the mode nor extends a lease. A restarted node holds none.
  */
 public final class Leases {
     private final EventLoop loop;

@@ -21,7 +21,7 @@ final class ReportHedger {
 
     private static final long CONNECT_INTERVAL_MS = 10_000;
 
-    /** More than this is late because of the store's own link, which a copy would share. */
+    /** A larger report is late because of the store's own link, which a copy would share. */
     private static final int MAX_HEDGE_SIZE_BYTES = 8 << 10;
 
     private final NodeContext context;

@@ -9,8 +9,9 @@ import java.util.List;
 
 /**
  * The reports in flight to one shard. Each starts where the previous one ended, without waiting for its reply. A reply
- * whose cursor falls short of its report reveals a loss, and the next report starts at that cursor again. A probe, which
- * is an empty partial report, reveals one just as well, so no timer has to guess how long a large report takes.
+ * whose cursor is before the end of its report reveals a loss, and the next report starts at that cursor again. A
+ * probe, which is an empty partial report, reveals one just as well, so no timeout has to estimate how long a large
+ * report takes.
  */
 public final class ReportWindow {
     /** What a reply said about the report that it answers. */
@@ -27,7 +28,10 @@ public final class ReportWindow {
     /** Between hubs, a smaller report may overtake one with more keys than this, so none is sent behind it. */
     private static final int MAX_PIPELINED_KEY_COUNT = 1_000;
 
-    /** 1 Mbit/s: a slow link is not a silent one. */
+    /**
+     * 1 Mbit/s. The timeout includes the transfer time at this rate, so that a slow link is not treated as a failed
+     * one.
+     */
     private static final int MIN_BYTES_PER_MS = 125;
 
     /** @param weight the share of {@link #MAX_REPORTS_IN_FLIGHT} that the report takes */

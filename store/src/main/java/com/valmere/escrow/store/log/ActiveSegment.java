@@ -154,7 +154,7 @@ final class ActiveSegment {
         if (buffer.position() == 0) {
             return;
         }
-        // A failed write must leave the buffer as it was, because a reader may survive the exception.
+        // A failed write must leave the buffer as it was, because a reader may continue after the exception.
         openFile().write(getFileSize(), buffer.slice(0, buffer.position()));
         buffer.clear();
     }

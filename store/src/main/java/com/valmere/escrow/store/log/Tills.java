@@ -60,7 +60,7 @@ final class Tills {
         return firstStream == NO_STREAM ? NO_STREAM : firstStream + kind.offset;
     }
 
-    /** Notes that a stream has reached {@code sequence}, and returns the stream. */
+    /** Records that a stream has reached {@code sequence}, and returns the stream. */
     int addSequence(String till, StreamKind kind, long sequence) {
         int stream = findStream(till, kind);
         if (stream == NO_STREAM) {

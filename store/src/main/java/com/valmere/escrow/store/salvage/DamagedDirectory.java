@@ -22,7 +22,7 @@ public record DamagedDirectory(SurvivingLog log, String description) {
             throws IOException {
         new SnapshotStore(copy).restoreQuarantinedFiles();
         Disk stateDirectory = copy.openDirectory(Replica.STATE_DIRECTORY);
-        // First, because even a replay that fails may truncate the files to the snapshot.
+        // Runs first, because even a replay that fails may truncate the files to the snapshot.
         LogReader stored = IntactRecords.copyRecords(stateDirectory, copy.openDirectory("stored-events"));
         try {
             SurvivingLog replayed =

@@ -224,7 +224,7 @@ public final class Catalog {
         return (long) sku.length() << LENGTH_SHIFT | value;
     }
 
-    /** Does to an entry what {@link Skus#canonicalize} does to a sku. */
+    /** Canonicalizes an entry, as {@link Skus#canonicalize} does a sku. */
     private static long canonicalizeEntry(long entry) {
         boolean isShortGtin = entry >= 0 && Skus.isShortGtinLength(getLength(entry));
         return isShortGtin ? (long) Skus.GTIN_LENGTH << LENGTH_SHIFT | (entry & VALUE_MASK) : entry;

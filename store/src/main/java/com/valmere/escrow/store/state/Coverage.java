@@ -109,7 +109,7 @@ final class Coverage {
         if (keys.length > MAX_SEARCHED_LINE_COUNT || request.getRedeemPoints() > 0 || request.hasGiftCard()) {
             return false;
         }
-        // In a loop of their own, the cache misses of these reads overlap.
+        // In a separate loop, the cache misses of these reads overlap.
         long[] remaining = new long[keys.length];
         for (int i = 0; i < keys.length; i++) {
             remaining[i] = slices.getExclusive(keys[i]);

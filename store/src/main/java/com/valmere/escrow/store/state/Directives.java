@@ -93,7 +93,10 @@ final class Directives {
         }
     }
 
-    /** The shard has moved the whole quantity, so what the standby part lacks is logged as moving back. */
+    /**
+     * The shard has promoted the whole quantity, so any shortfall of the standby part is logged as an increase of that
+     * part.
+     */
     private void applyPromotion(Session session, KeyQuantities promotion) {
         Long2LongMap quantities = mergeQuantities(promotion, Math::addExact);
         applyGrant(session, promotion);

@@ -77,7 +77,9 @@ final class Evaluation {
         return needsBorrow ? new Result.NeedsBorrow(debits) : null;
     }
 
-    /** An outcome that is still retained wins over the expiry watermark: it may have arrived out of order. */
+    /**
+     * An outcome that is still retained takes precedence over the expiry watermark: it may have arrived out of order.
+     */
     private @Nullable Result findEarlierResult() {
         LogRecord record = state.getLog().findOutcome(identity);
         if (record != null) {

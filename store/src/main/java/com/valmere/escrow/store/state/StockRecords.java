@@ -6,7 +6,7 @@ import com.valmere.escrow.protocol.wire.RecordCorrections;
 import java.io.IOException;
 import java.util.List;
 
-/** What lies in this store according to its own operations, and what it may still book as found. */
+/** This store's physical stock according to its own operations, and the quantity that it may still book as found. */
 public final class StockRecords {
     /** 0 for an item that the store does not carry, and otherwise the ZigZag encoding of its stock, plus 1. */
     private final ItemColumn encodedStocks;

@@ -57,7 +57,7 @@ public final class StoreState {
     private boolean isRestarting;
     private Divergence divergence;
 
-    /** Of the command that is being applied. */
+    /** The wall time of the command that is being applied. */
     private long wallTimeMs;
 
     private StoreState(StoreSnapshot snapshot, Catalog catalog, EventLog log) {
@@ -247,7 +247,10 @@ public final class StoreState {
         return divergence;
     }
 
-    /** Returns whether the store has taken a seed, and may still lack items and slices, so that a refusal would be wrong. */
+    /**
+     * Returns whether the store has adopted a seed, and may still lack items and slices, so that a refusal would be
+     * wrong.
+     */
     public boolean isRestarting() {
         return isRestarting;
     }

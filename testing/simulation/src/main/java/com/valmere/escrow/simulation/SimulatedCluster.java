@@ -100,7 +100,7 @@ public final class SimulatedCluster {
         }
     }
 
-    /** Stops a node for good. */
+    /** Stops a node permanently. */
     public void removeNode(NodeId id) {
         simulator.getHost(id).crash();
         nodeIds.remove(id);

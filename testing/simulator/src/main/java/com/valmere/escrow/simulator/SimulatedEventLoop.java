@@ -97,7 +97,7 @@ final class SimulatedEventLoop implements EventLoop {
         blockedUntilMs = simulator.getTimeMs() + getBlockedTimeMs() + durationMs;
     }
 
-    /** Returns how far the loop's last task reaches beyond the world's time. */
+    /** Returns how far the loop's last task reaches beyond the simulator's time. */
     long getBlockedTimeMs() {
         return Math.max(0, blockedUntilMs - simulator.getTimeMs());
     }
@@ -111,7 +111,7 @@ final class SimulatedEventLoop implements EventLoop {
         scheduleDrain();
     }
 
-    /** Like {@link #execute}, for a caller that is itself an event of the world: saves one event if the loop is idle. */
+    /** Like {@link #execute}, for a caller that is itself a simulator event: saves one event if the loop is idle. */
     void dispatch(Runnable task) {
         if (isPaused || !readyTasks.isEmpty() || getBlockedTimeMs() > 0) {
             execute(task);

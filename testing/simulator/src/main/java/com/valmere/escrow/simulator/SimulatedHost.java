@@ -69,7 +69,7 @@ public final class SimulatedHost {
         }
     }
 
-    /** Kills the process without a sign to its peers, and drops or tears unsynced writes. */
+    /** Kills the process without closing its connections, and drops or tears unsynced writes. */
     public void losePower() {
         stopProcess();
         disk.losePower();

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A world of hosts on virtual time. Everything runs on the caller's thread, and the seed decides every random choice.
+ * A set of hosts on virtual time. Everything runs on the caller's thread, and the seed decides every random choice.
  *
  * <pre>{@code
  * Simulator simulator = new Simulator(seed, shardCount);
@@ -87,12 +87,16 @@ public final class Simulator {
         return timeUs;
     }
 
-    /** Replaces the default reaction to a node that halts, which is to throw from the method that runs the world. */
+    /**
+     * Replaces the default reaction to a node that halts, which is to throw from the method that runs the simulation.
+     */
     public void setHaltListener(Consumer<NodeHaltedException> listener) {
         haltListener = listener;
     }
 
-    /** Schedules a task that belongs to no node. Its exceptions reach the caller of the method that runs the world. */
+    /**
+     * Schedules a task that belongs to no node. Its exceptions reach the caller of the method that runs the simulation.
+     */
     public EventLoop.Timer schedule(long delayMs, Runnable task) {
         return scheduleAt(timeUs + delayMs * MICROS_PER_MILLI, task);
     }
@@ -126,7 +130,7 @@ public final class Simulator {
         runUntil(condition, DEFAULT_TIMEOUT_MS);
     }
 
-    /** Runs the world until {@code future} completes, then joins it. */
+    /** Runs the simulation until {@code future} completes, then joins it. */
     public <T> T await(CompletableFuture<T> future) {
         runUntil(future::isDone);
         return future.join();

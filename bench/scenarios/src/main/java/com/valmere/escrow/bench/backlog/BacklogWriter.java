@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Plays one store's tills against an {@link OfflineReplica}, for six hours of the store's time. The operations depend
+ * Runs one store's tills against an {@link OfflineReplica}, for six hours of the store's time. The operations depend
  * only on the traffic's seed and on the replica's state. Used once.
  */
 final class BacklogWriter {

@@ -35,8 +35,8 @@ import java.util.stream.LongStream;
  *
  * <p>The three replicas of a store reach the same state without talking to each other, provided that the store was
  * partitioned and idle for a few seconds before the first of them stopped. Their logs then differ only in the empty
- * entries of elections and in progress commands, which no other node has acted on. Each replica applies its log up to
- * the last other command, committed or not, and drops the rest.
+ * entries of elections and in progress commands, on which no other node has acted. Each replica applies its log up to
+ * the last command of any other kind, committed or not, and drops the rest.
  */
 final class OfflineReplica implements Closeable {
     /** The snapshot's index and term exceed those of the base entry by more than any dropped entry's do. */
@@ -51,7 +51,7 @@ final class OfflineReplica implements Closeable {
     private final long baseIndex;
     private final StoreCommand baseCommand;
 
-    /** The directory of allowances subscribes to a channel, and is sent nothing. */
+    /** Discards messages: the allowance replica subscribes to a channel, but needs no network here. */
     static final class NoNetwork implements Network {
         @Override
         public void send(NodeId recipient, Channel channel, ByteString payload) {

@@ -14,7 +14,7 @@ final class OpeningStock {
     private final long[] recordTotals;
 
     OpeningStock(TradingDays days, int storeCount, int productCount, boolean hasWrongRecords, SplittableRandom random) {
-        // A generator of their own keeps the shelves equal with and without wrong records.
+        // A separate random generator keeps the shelves equal with and without wrong records.
         SplittableRandom errorRandom = random.split();
         recordTotals = new long[productCount];
         for (int store = 1; store <= storeCount; store++) {

@@ -131,7 +131,7 @@ public final class HubApi {
         chain.await(startAll(taskCount, concurrency, task));
     }
 
-    /** The same, without waiting. */
+    /** Like {@link #runAll}, but returns without waiting. */
     public CompletableFuture<Void> startAll(int taskCount, int concurrency, IntFunction<CompletableFuture<?>> task) {
         AtomicInteger nextIndex = new AtomicInteger();
         CompletableFuture<Void> done = new CompletableFuture<>();

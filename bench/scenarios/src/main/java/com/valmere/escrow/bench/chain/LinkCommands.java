@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * Shell commands that take the place of a local cluster's proxy, for a chain on other machines. Each gets the stores as
- * a comma-separated list in the environment variable STORES.
+ * Shell commands that replace a local cluster's proxy, for a chain on other machines. Each gets the stores as a
+ * comma-separated list in the environment variable STORES.
  */
 public record LinkCommands(String cut, String heal) {
     void setCut(List<Integer> stores, boolean isCut) throws IOException {

@@ -59,7 +59,7 @@ public final class SimulatedChain implements Chain, ChainClient {
                 areStoresReplicated ? NodeId.REPLICA_COUNT : 1,
                 this::createReplicaFactory);
         simulator.getNetwork().cutOneWay((sender, recipient) -> isCut(sender) || isCut(recipient));
-        // Stores that start in step would report in step.
+        // Stores that start at the same time would also report at the same time.
         RandomGenerator random = simulator.createRandom();
         for (NodeId id : cluster.getNodeIds()) {
             simulator.schedule(random.nextLong(simulator.getTimeouts().reportIntervalMs()), () -> startNewNode(id));

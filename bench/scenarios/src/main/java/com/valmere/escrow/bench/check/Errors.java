@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts wrong answers and broken promises, and keeps the first descriptions. Thread-safe. */
+/** Counts wrong answers and violated guarantees, and keeps the first descriptions. Thread-safe. */
 public final class Errors {
     private static final int MAX_DESCRIPTION_COUNT = 20;
 

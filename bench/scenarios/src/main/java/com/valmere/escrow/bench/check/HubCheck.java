@@ -62,7 +62,7 @@ public final class HubCheck {
         scanHistories(unscannedStores, _ -> Long.MAX_VALUE);
     }
 
-    /** The same for each store's acknowledged range of positions alone, whatever follows it. */
+    /** Like {@link #checkHistories}, but only for each store's acknowledged range of positions. */
     public void checkHistoryRanges() {
         scanHistories(Set.of(), HistoryDigest::lastPosition);
     }

@@ -51,7 +51,10 @@ public record DistributedRun(
         return saveState(INITIAL_STATE_FILE, false);
     }
 
-    /** The same without an audit, if nothing was sold since the final state of {@code earlierRun}. */
+    /**
+     * Like {@link #saveInitialState}, but without an audit. Requires that nothing was sold since the final state of
+     * {@code earlierRun}.
+     */
     public Errors copyInitialState(ResultFiles earlierRun) throws IOException {
         LedgerState state = earlierRun.readFile(FINAL_STATE_FILE, LedgerState.class);
         files.writeFile(INITIAL_STATE_FILE, state);

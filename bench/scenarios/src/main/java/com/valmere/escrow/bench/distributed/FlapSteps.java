@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
-/** What {@link FlapScenario} adds to a {@link DistributedRun}. Something else cuts and heals the links. */
+/** What {@link FlapScenario} adds to a {@link DistributedRun}. An external tool cuts and heals the links. */
 public record FlapSteps(DistributedRun run, List<Integer> flappingStores) {
     private static final String INITIAL_FILE = "flap-initial";
     private static final String FINAL_FILE = "flap-final";

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one generator measured and was told at some stores. Its size does not depend on the catalog's.
+ * What one generator measured and received at some stores. Its size does not depend on the catalog's.
  *
  * @param mergeMs from the end of the load until all hubs showed it; null until the histories have been checked
  */

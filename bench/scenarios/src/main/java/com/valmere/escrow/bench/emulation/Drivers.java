@@ -46,7 +46,7 @@ public final class Drivers {
         sumAtBarrier(hub, accountCount, 0);
     }
 
-    /** The same, and returns the sum of the drivers' {@code value}s. */
+    /** Like {@link #awaitBarrier}, and returns the sum of all drivers' {@code value}. */
     public long sumAtBarrier(HubApi hub, int accountCount, long value) {
         long firstAccount = FIRST_BARRIER_ACCOUNT + (long) barrierCount * count;
         barrierCount++;

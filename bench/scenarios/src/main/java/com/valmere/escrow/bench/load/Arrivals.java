@@ -2,7 +2,7 @@ package com.valmere.escrow.bench.load;
 
 import java.util.SplittableRandom;
 
-/** The send times and the till count of one of the {@code groupCount} till groups that share a store's pacing. */
+/** The send times and the till count of one till group. A store's rate is divided among {@code groupCount} groups. */
 final class Arrivals {
     static final long NEVER = Long.MAX_VALUE;
 

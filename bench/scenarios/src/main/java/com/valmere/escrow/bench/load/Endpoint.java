@@ -22,7 +22,7 @@ public interface Endpoint {
     /** Completes with the final outcome, however many attempts that takes, and fails on an answer that is none. */
     CompletableFuture<Outcome> submit(TillRequest request);
 
-    /** The same, but fails after {@link #OUTCOME_TIMEOUT} on the clock of {@code client}. */
+    /** Like {@link #submit}, but fails after {@link #OUTCOME_TIMEOUT} on the clock of {@code client}. */
     default CompletableFuture<Outcome> submitWithTimeout(TillRequest request, ChainClient client) {
         return client.failAfter(OUTCOME_TIMEOUT, submit(request));
     }

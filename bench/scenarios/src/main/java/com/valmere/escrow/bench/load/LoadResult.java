@@ -5,7 +5,10 @@ import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.check.StockEvents;
 import java.util.List;
 
-/** What tills measured and were told. One thread fills a result; those of threads, loads and machines are merged. */
+/**
+ * The measurements and the acknowledgements of some tills. One thread fills a result; those of threads, loads and
+ * machines are merged.
+ */
 public record LoadResult(
         Measurements measurements, Acknowledgements acknowledgements, StockEvents stockEvents, Errors errors) {
     public LoadResult(int productCount) {

@@ -76,7 +76,7 @@ final class OutcomeRecorder {
         }
     }
 
-    /** A debit counts from when it was sent and a credit from when it was answered: the least stock that can remain. */
+    /** Dates a debit at its request and a credit at its response, which gives a lower bound of the remaining stock. */
     private void recordStockChanges(Operation operation, long sentNs, long answeredNs) {
         switch (operation) {
             case Operation.Sale sale -> recordLines(sale.lines(), -1, true, sentNs);

@@ -28,7 +28,10 @@ public final class Peer implements AutoCloseable {
     private final Traffic traffic;
     private final ExecutorService threads;
 
-    /** A stack, so that a low rate keeps one session warm. There are as many sessions as threads. */
+    /**
+     * A stack, so that at a low rate one session is reused and its caches stay warm. There is one session for each
+     * thread.
+     */
     private final Deque<Database.Session> idleSessions = new ConcurrentLinkedDeque<>();
 
     Peer(PeerKind kind, PeerProcesses processes, Database database, Traffic traffic) {

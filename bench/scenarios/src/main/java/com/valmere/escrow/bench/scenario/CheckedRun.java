@@ -20,7 +20,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The frame of a scenario: notes the ledger's totals, runs loads, and then checks the hubs against all of them. */
+/**
+ * The common steps of a scenario: reads the ledger's totals, runs loads, and then checks the hubs against all of them.
+ */
 public final class CheckedRun {
     private static final Duration START_DELAY = Duration.ofMillis(200);
 

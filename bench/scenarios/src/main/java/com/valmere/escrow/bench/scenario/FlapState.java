@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * @param epochCount the sum of all stores' epochs
  */
 public record FlapState(List<Integer> flappingStores, double sliceRatio, long epochCount) {
-    /** Slices are read of every best seller and of ever fewer slow sellers: about 220 of 400,000 items. */
+    /** The sample has every best seller, and its density falls with an item's rank: about 220 of 400,000 items. */
     private static final int SAMPLE_DENSITY = 20;
 
     private static final int CONCURRENT_READ_COUNT = 8;

@@ -36,7 +36,7 @@ import tools.jackson.databind.JsonNode;
  * the stores, and constant for {@code duration}.
  *
  * @param timeBeforeCut how long the allocation policy sees the sale before a cut; an even split is cut at once
- * @param schedule if present, there is one round, and something else cuts and heals the stores
+ * @param schedule if present, there is one round, and an external tool cuts and heals the stores
  */
 public record FlashSaleScenario(
         long seed,

@@ -160,7 +160,8 @@ final class HubRun {
                         ? List.of(chain.findLeader(NodeId.ofHub(1, 1)))
                         : List.of();
         List<ProcessHandle> killedProcesses = chain.findProcesses(killedNodes);
-        // A long wait polls rarely, so only a second barrier ends at nearly the same time everywhere.
+        // The poll interval grows during a long wait, so only a second barrier releases all drivers at nearly the same
+        // time.
         awaitBarrier();
         awaitBarrier();
         long periodNs = scenario.storms().healPeriod().toNanos();
@@ -204,7 +205,7 @@ final class HubRun {
         if (!isRecovered) {
             throw new CommandException(pendingConditions.keySet() + " exceed " + TIMEOUT.toMinutes() + " minutes");
         }
-        // A lease that the kill breaks lapses only later.
+        // A lease that is lost through the kill expires only some time after it.
         Duration minDuration = scenario.storms()
                 .killDelay()
                 .plusMillis(chain.getDeployment().settings().timeouts().sessionTimeoutMs());

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
-/** Polls each hub, from before the heal, and notes when it shows the backlogs of a storm. Used once. */
+/** Polls each hub, from before the heal, and records when it shows the backlogs of a storm. Used once. */
 final class RecoveryWatch {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final int CONCURRENT_READ_COUNT = 16;

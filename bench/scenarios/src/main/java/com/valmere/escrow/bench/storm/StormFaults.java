@@ -10,14 +10,14 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What a storm does to the chain. On one with link commands, nothing is shaped.
+ * The faults that a storm injects. Links are not shaped on a chain that uses link commands.
  *
  * @param link the shape of the cut-off stores' links
- * @param cutsHub whether the stores are those of one region, and lose its hub with them
+ * @param cutsHub whether the stores are those of one region, and its hub is cut off with them
  * @param killDelay the time from the heal to the kill of a shard leader and a store leader; zero kills nothing
  */
 public record StormFaults(int cutStoreCount, LinkShape link, boolean cutsHub, Duration killDelay) {
-    /** The checks read hub 1, so the storm spares it. */
+    /** Not hub 1, from which the checks read. */
     private static final int CUT_HUB = 3;
 
     public List<Integer> selectStores(ProcessChain chain) {

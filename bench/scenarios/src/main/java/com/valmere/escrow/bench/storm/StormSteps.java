@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /**
  * The steps of a storm, in the order in which they run. Between {@link #stockPlantedItems} and {@link #writeBacklogs},
- * something else cuts the stores off; it heals them during {@link #runLoad} and {@link #watchRecovery}.
+ * an external tool cuts the stores off; it heals them during {@link #runLoad} and {@link #watchRecovery}.
  */
 public final class StormSteps {
     static final String BACKLOG_FILE_PREFIX = "backlog-";

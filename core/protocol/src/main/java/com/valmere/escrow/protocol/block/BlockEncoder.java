@@ -59,8 +59,8 @@ public final class BlockEncoder {
     }
 
     /**
-     * Returns a block that stands for the deleted blocks of {@code headers}, so that a history never has a hole. It keeps
-     * each till's highest sequence, which a rebuild needs, and the last time.
+     * Returns a placeholder for the deleted blocks of {@code headers}, so that a history never has a gap. It keeps each
+     * till's highest sequence, which a rebuild needs, and the last time.
      */
     public static Block createPrunedBlock(long afterPosition, long lastPosition, List<BlockHeader> headers) {
         BlockEncoder encoder = new BlockEncoder(headers.getFirst().getStore(), afterPosition);

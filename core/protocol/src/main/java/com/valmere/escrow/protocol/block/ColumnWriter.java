@@ -10,7 +10,7 @@ import java.util.Arrays;
  * alone, so that it gets its own Huffman table, and planes above the largest value are omitted.
  */
 final class ColumnWriter {
-    /** A shorter plane does not repay the zstd frame. */
+    /** A shorter plane saves fewer bytes than the zstd frame adds. */
     private static final int MIN_COMPRESSED_LENGTH = 64;
 
     private final byte[][] planes = new byte[Long.BYTES][];

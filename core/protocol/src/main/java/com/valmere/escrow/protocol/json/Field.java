@@ -67,7 +67,7 @@ public enum Field {
         return BY_NAME.get(name);
     }
 
-    /** Returns whether null is a value of this field. Otherwise it stands for an absent member. */
+    /** Returns whether null is a value of this field. Otherwise it means an absent member. */
     boolean isNullable() {
         return this == OVERSELL_LIMIT;
     }

@@ -120,7 +120,10 @@ public final class ForkDetector {
         return local.getTerm() != peer.getTerm() || isTermReused(local, peer);
     }
 
-    /** Raft takes entries of one index and term for equal, so even uncommitted ones must not reach it. */
+    /**
+     * Raft treats entries with the same index and term as equal, so even uncommitted ones that differ must not reach
+     * it.
+     */
     private boolean differsWithinTerm(List<EntryRange> peerRanges, long lastIndex) {
         Lineage lineage = log.getLineage();
         long endIndex = lastIndex;

@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * The histories that a node has left because they had forked from its group's. Each is laid out like a data directory, so
- * a {@code StoppedReplica} reads it. The replica never deletes one. Blocking and thread-safe.
+ * The histories that a node has abandoned because they had forked from its group's. Each is laid out like a data
+ * directory, so a {@code StoppedReplica} reads it. The replica never deletes one. Blocking and thread-safe.
  *
  * <p>An empty file beside each directory says whether it is pending or complete.
  */

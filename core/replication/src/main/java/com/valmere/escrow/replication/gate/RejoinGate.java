@@ -125,7 +125,7 @@ public final class RejoinGate {
         log.flush();
         seals.breakSeal();
         preservedDirectories.preserveData(context.loop().getWallTimeMs());
-        // They would close the gate of the peer that was rolled back, although its branch has won.
+        // The witnessed numbers would close the gate of the peer that was rolled back, although its branch has won.
         log.forgetWitnessedNumbers();
         log.recreateFiles(context.disk());
         if (state == State.OPEN || state == State.REFILLING) {

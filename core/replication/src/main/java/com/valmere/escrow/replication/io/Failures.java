@@ -2,7 +2,7 @@ package com.valmere.escrow.replication.io;
 
 import org.jspecify.annotations.Nullable;
 
-/** Looks through the wrappers that futures and state machines put around an exception. */
+/** Unwraps the exceptions that futures and state machines have wrapped. */
 public final class Failures {
     private Failures() {}
 

@@ -27,7 +27,7 @@ public final class RaftLog implements Closeable {
     public static final String DIRECTORY = "raft-log";
 
     public static final String QUARANTINE_DIRECTORY = "raft-log-corrupt";
-    /** Exceeds the number of records that a lost disk can have written unheard. */
+    /** Exceeds the number of records that a lost disk can have written without a peer witnessing them. */
     private static final long RECORD_NUMBER_GAP = 1L << 24;
 
     /** Few enough that an entry leaves the cache before the garbage collector promotes it. */
@@ -297,7 +297,7 @@ public final class RaftLog implements Closeable {
         flush();
     }
 
-    /** Returns the highest record number that {@code peer} has been heard to have. */
+    /** Returns the highest record number that {@code peer} has reported. */
     public long getWitnessedNumber(NodeId peer) {
         return witnessedNumbers[peer.replica() - 1];
     }

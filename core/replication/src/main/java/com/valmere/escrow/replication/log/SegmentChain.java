@@ -57,7 +57,7 @@ final class SegmentChain implements Closeable {
     RecordWrite prepareRecord(LogRecord.Builder builder) throws IOException {
         Segment active = segments.getLast();
         LogRecord record = builder.setFileIdentity(active.getFileIdentity()).build();
-        // Without a spare the file simply grows, which is slower but never waits.
+        // Without a preallocated segment the file grows, which is slower but never waits.
         boolean isFinal = spare != null
                 && active.getUsedBytes() + 2L * record.getSerializedSize() >= active.getPreallocatedBytes();
         RecordWrite write = active.prepareRecord(record, isFinal);

@@ -115,7 +115,7 @@ final class AppendSender {
             }
             follower.window.handleAcceptance(response.getAppendAccepted());
         } else if (follower.window.handleRejection(response.getAppendRejected())) {
-            // A follower that has lost its disk matches less than it has acknowledged.
+            // A follower that has lost its disk holds fewer entries than it has acknowledged.
             follower.progress.rewindTo(response.getAppendRejected().getMatchIndex());
         }
     }

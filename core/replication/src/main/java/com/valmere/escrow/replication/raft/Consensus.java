@@ -313,7 +313,8 @@ public final class Consensus {
 
     private void sendMessage(NodeId recipient, RaftMessage message) throws IOException {
         switch (message) {
-            // MicroRaft sends a follower one request, and no other until that is answered, which never happens.
+            // MicroRaft sends each follower one append and waits for its flow control number, which MessageCodec never
+            // returns.
             case AppendEntriesRequest _, InstallSnapshotRequest _ -> {}
             case AppendEntriesSuccessResponse response when isRedundant(response) -> {}
             default -> {

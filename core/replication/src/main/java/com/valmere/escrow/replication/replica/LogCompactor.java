@@ -31,7 +31,7 @@ final class LogCompactor {
         this.log = log;
     }
 
-    /** The jitter keeps the replicas of a group from writing their snapshots at the same time. */
+    /** The jitter prevents the replicas of a group from writing their snapshots at the same time. */
     void restartInterval() {
         intervalsUntilSnapshot = context.random().nextDouble(0.75, 1);
     }

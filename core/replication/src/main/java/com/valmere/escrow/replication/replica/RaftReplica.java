@@ -314,7 +314,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         boolean isCurrent = voter != null && voter.isCurrent();
         isReady = voter != null && (isReady || isCurrent);
         boolean isLeaderNow = voter != null && voter.isElected() && isCurrent;
-        // Callers get no leader until it accepts commands.
+        // The leader is not exposed to callers until it accepts commands.
         NodeId leaderNow = voter == null || (voter.isElected() && !isLeaderNow) ? null : voter.getLeader();
         if (isLeaderNow == isLeader && Objects.equals(leaderNow, leader)) {
             return;

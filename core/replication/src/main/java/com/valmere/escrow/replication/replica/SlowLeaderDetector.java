@@ -193,13 +193,13 @@ final class SlowLeaderDetector {
         int referenceScore = REFERENCE_INCIDENT_WEIGHT * response.getReferenceIncidentCount();
         if (response.getReferenceIncidentCount() < PROBE_COUNT / PROBES_PER_INCIDENT
                 || response.getCallerIncidentCount() > 0) {
-            // Otherwise the reference is down or slow, which says nothing about the noise.
+            // Otherwise the reference node is down or slow, which is no measure of the background noise.
             noiseScore.setValue(Math.min(noiseScore.getValue() + referenceScore, MAX_NOISE_SCORE));
         }
         return response.getCallerIncidentCount() - referenceScore;
     }
 
-    /** Beside such a caller, the reference's occasional delays are insignificant. */
+    /** Compared with such a caller, the reference node's occasional delays are insignificant. */
     private static boolean isMostlyLate(BitSet lateProbes) {
         return lateProbes.cardinality() >= PROBE_COUNT * 2 / 3;
     }

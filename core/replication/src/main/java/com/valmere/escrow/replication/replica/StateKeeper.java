@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the state machine at the log's commit index: it restores, applies, snapshots, and fetches a peer's snapshot
- * when the log cannot help. Confined to the event loop.
+ * when the log lacks the necessary entries. Confined to the event loop.
  *
  * <p>Damage to a snapshot or a state file loses no vote and no acknowledged entry. The node therefore keeps its log,
  * stays out of the group, and is a full member again once either peer has sent a snapshot that the log continues.

@@ -134,7 +134,10 @@ public final class Router implements Routes {
             }
         }
 
-        /** An ignored parameter would pass for an applied filter. Probes and browsers add their own to public paths. */
+        /**
+         * A client would mistake an ignored parameter for an applied filter. Public paths are exempt, because probes
+         * and browsers add parameters.
+         */
         private Map<String, String> parseQuery() {
             if (query.isEmpty()) {
                 return Map.of();

@@ -91,7 +91,8 @@ final class Dialer {
     }
 
     private void handleClose(Channel channel) {
-        // An attempt that ends while a newer one is pending has timed out, which says nothing about the present.
+        // An attempt that ends while a newer one is pending has timed out, which says nothing about the link's current
+        // state.
         if (attempts.remove(channel) && attempts.isEmpty()) {
             backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
             setBackoffTimer(backoffMs);

@@ -24,7 +24,7 @@ final class Peer {
     /** How long a message waits for a working connection. Its sender has repeated it by then. */
     private static final long MESSAGE_LIFETIME_MS = 2_000;
 
-    /** A connection that follows another one later than this means that the peer gave the first one up. */
+    /** A connection that follows another one later than this means that the peer has abandoned the first one. */
     private static final long SIMULTANEOUS_DIAL_INTERVAL_MS = 2_000;
 
     private static final long STORE_LINK_QUEUE_CAPACITY_BYTES = 8 << 20;

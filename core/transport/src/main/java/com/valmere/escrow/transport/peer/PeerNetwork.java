@@ -83,7 +83,7 @@ public final class PeerNetwork implements Network {
     /** Takes over a connection that the node's peer port accepted. */
     public void acceptConnection(SocketChannel channel) {
         if (inboundHandshakes.size() == MAX_INBOUND_HANDSHAKE_COUNT) {
-            // Evicting the oldest keeps silent connections from locking real peers out.
+            // Evicting the oldest handshake prevents idle connections from blocking real peers.
             inboundHandshakes.removeFirst().close();
         }
         inboundHandshakes.add(channel);
@@ -171,7 +171,7 @@ public final class PeerNetwork implements Network {
             rejectMessage(sender, channel, e.toString());
         } catch (RuntimeException | Error e) {
             if (e instanceof RuntimeException && sender.role() == NodeId.Role.STORE && self.role() == NodeId.Role.HUB) {
-                // One faulty or stolen store must not be able to halt the hubs.
+                // One faulty or compromised store must not be able to halt the hubs.
                 rejectedMessages.accept(1);
                 LOGGER.error("the handler of {} failed on a message from {}", channel, sender, e);
             } else {

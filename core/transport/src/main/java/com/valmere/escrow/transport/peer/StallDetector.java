@@ -67,7 +67,10 @@ final class StallDetector {
         isTimerSet = false;
     }
 
-    /** A timer that is already set is kept, and sets itself again: a busy connection would otherwise churn timers. */
+    /**
+     * A pending timer is kept, and reschedules itself. A busy connection would otherwise create and cancel a timer for
+     * each message.
+     */
     private void enterState(State nextState, long timeoutMs) {
         state = nextState;
         deadlineMs = loop.getMonotonicTimeMs() + timeoutMs;

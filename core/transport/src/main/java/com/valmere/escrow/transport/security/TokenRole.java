@@ -7,7 +7,9 @@ public enum TokenRole {
     TILL,
     READ,
     ADMIN,
-    /** Only /metrics. It is the one token that every node accepts, so it must be of no use to a stolen store. */
+    /**
+     * Only /metrics. It is the one token that every node accepts, so it must grant nothing else to a compromised store.
+     */
     METRICS;
 
     public boolean permits(Access access) {

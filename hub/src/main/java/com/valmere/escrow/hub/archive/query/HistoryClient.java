@@ -32,9 +32,9 @@ public final class HistoryClient {
 
     private static final long POSITIONS_TIMEOUT_MS = 1_000;
 
-    /** Enough for a suspected node of this hub to show that it is back. */
+    /** Long enough for a suspected node of this hub to respond if it has recovered. */
     private static final long SUSPECT_TIMEOUT_MS = 50;
-    /** Covers the time for which a node holds a poll. */
+    /** Covers the time for which a node delays its response to a long poll. */
     private static final long AUDIT_TIMEOUT_MS = 6_500;
 
     private static final long SUSPICION_DURATION_MS = 5_000;

@@ -30,9 +30,9 @@ import tools.jackson.core.JsonGenerator;
  * Answers reads of the history that this node holds. Confined to the event loop; it decodes and renders in the
  * background.
  *
- * <p>History is immutable, so a full page or a found operation is current without asking anyone. Before it answers
- * "not found" or "last page", a read asks the ledger how far the store is merged, and gives the archive a short time
- * to get there. {@code complete_through} tells the client how far it got.
+ * <p>History is immutable, so a full page or a found operation is current without a query to the ledger. Before it
+ * answers "not found" or "last page", a read asks the ledger how far the store is merged, and gives the archive a short
+ * time to get there. {@code complete_through} tells the client how far it got.
  */
 public final class HistoryReader {
     private static final long CATCH_UP_TIMEOUT_MS = 2_000;

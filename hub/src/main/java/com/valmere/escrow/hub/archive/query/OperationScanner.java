@@ -148,7 +148,10 @@ public final class OperationScanner {
         return List.of();
     }
 
-    /** Passes on all from the first block that reaches {@code timeMs}. Salvaged operations can make a later block older. */
+    /**
+     * Visits every operation from the first block that reaches {@code timeMs} on, because salvaged operations can make
+     * a later block older.
+     */
     public void scanSince(List<Extent> extents, long timeMs, Consumer<RecordedOperation> consumer) throws IOException {
         boolean hasReachedTime = false;
         for (Extent extent : extents) {

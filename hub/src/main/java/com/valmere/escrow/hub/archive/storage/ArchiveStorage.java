@@ -307,7 +307,7 @@ public final class ArchiveStorage {
         });
     }
 
-    /** Never fails, because the runs stay valid without the merge. */
+    /** The future never fails, because the runs stay valid without the merge. */
     private CompletableFuture<Void> mergeRuns(StoreHistory history, boolean isFinal) {
         List<Extent> allFiles = getExtents(history.getStore(), 0, history.getFiledPosition());
         return writes.submit(() -> loop.runInBackground(() -> compactor.mergeRuns(allFiles, isFinal)))

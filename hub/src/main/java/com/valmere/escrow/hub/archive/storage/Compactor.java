@@ -23,7 +23,9 @@ record Compactor(ArchiveStorage storage) {
     /** A shorter run compresses badly and is cheap to encode again, so the next tail extends it. */
     private static final int MIN_RUN_OPERATION_COUNT = 2_048;
 
-    /** Bounds the search for runs. Only invalid blocks, which are stored as they arrived, are so many. */
+    /**
+     * Bounds the search for runs. The limit is reached only by invalid blocks, which are stored without being merged.
+     */
     private static final int MAX_RUN_COUNT = 32;
 
     /** Returns the files that hold {@code tail}. The first may replace {@code lastFile}. */

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Journal {
     private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);
     private static final String SUFFIX = ".journal";
-    /** Bounds the fsync rate, which the Raft log on the same disk would otherwise pay for. */
+    /** Bounds the fsync rate, because each fsync delays the Raft log on the same disk. */
     private static final long GROUP_COMMIT_DELAY_MS = 20;
 
     private final EventLoop loop;

@@ -115,7 +115,7 @@ final class FetchWindow {
     private void adjustWindow(int sizeBytes, long flightSizeBytes, long roundTripMs) {
         lastResponseTimeMs = loop.getMonotonicTimeMs();
         lastRoundTripMs = Math.max(1, roundTripMs);
-        // The smallest window builds no queue to speak of, so any delay that remains is the link's own.
+        // The smallest window causes no significant queueing, so any remaining delay is the link's base latency.
         boolean isUnqueued = windowBytes == MIN_WINDOW_BYTES && flightSizeBytes < MIN_WINDOW_BYTES + sizeBytes;
         minRoundTripMs = isUnqueued ? lastRoundTripMs : Math.min(minRoundTripMs, lastRoundTripMs);
         long targetRoundTripMs = minRoundTripMs + Math.max(MIN_TARGET_QUEUE_DELAY_MS, minRoundTripMs / 4);
@@ -123,7 +123,8 @@ final class FetchWindow {
 
         isSlowStart &= lastRoundTripMs <= (minRoundTripMs + targetRoundTripMs) / 2;
         if (lastRoundTripMs <= targetRoundTripMs) {
-            // A window that was not filled has not been tested, so it grows to twice its use at most.
+            // A window that was not filled has not been tested, so it grows to at most twice the bytes that were in
+            // flight.
             long grownBytes = Math.min(
                     isSlowStart ? windowBytes + sizeBytes : idealBytes, 2 * Math.max(flightSizeBytes, inFlightBytes));
             windowBytes = Math.clamp(grownBytes, windowBytes, MAX_WINDOW_BYTES);

@@ -8,9 +8,9 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 
 /**
- * Decides each store's share of the stock that no record assigns to a store. It changes
- * nothing, and no promise depends on its answers: they set only how often a sale waits or is falsely refused, and how
- * much a cut puts at stake. journal/allocation.md has the measurements behind the constants.
+ * Decides each store's share of the stock that no record assigns to a store. It changes nothing, and no guarantee
+ * depends on its results: they determine only how often a sale waits or is falsely refused, and how much a cut can
+ * strand or oversell. journal/allocation.md has the measurements behind the constants.
  */
 public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Settings settings, LedgerClock clock) {
     /** This part of each store's share, rounded down, stays in the pool, for borrows and for a store that opens later. */

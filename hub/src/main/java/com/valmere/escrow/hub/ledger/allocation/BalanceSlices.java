@@ -6,7 +6,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import java.util.List;
 
 /**
- * Sizes the slices of accounts and gift cards. Points follow the member: a store where they are earned gets them. But the
+ * Sizes the slices of accounts and gift cards. Points are granted to the store where the member earned them. But the
  * last {@link #POOL_RESERVE_POINTS} are only standby there, so that another store can borrow them while that one is
  * unreachable, and a redemption in a cut opens no claim. journal/points.md compares the alternatives.
  */
@@ -18,7 +18,9 @@ public record BalanceSlices(
 
     private static final int MAX_STORES_PER_ACCOUNT = 4;
 
-    /** Gives a store that has credited the key what no slice holds, once that is worth a directive. */
+    /**
+     * Grants the unallocated balance to a store that has credited the key, once that is a quarter of the balance.
+     */
     void refillSlice(Escrow escrow, Session session) {
         long quantity = escrow.getBalance() - escrow.getTotalHeld();
         if (quantity <= 0 || quantity < Math.ceilDiv(escrow.getBalance(), 4) || !acceptsSlice(escrow, session)) {
@@ -63,7 +65,7 @@ public record BalanceSlices(
         return getExcess(escrow) > 0 && !sessions.getHolders(escrow).stream().allMatch(Session::isLive);
     }
 
-    /** Returns whether the store may hold one more account. A sale's own borrow needs no such permission. */
+    /** Returns whether the store may hold one more account. A sale's own borrow is exempt from this limit. */
     public boolean hasCapacityFor(Escrow escrow, Session session) {
         return !escrow.isAccount()
                 || session.getAccountSliceCount() < MAX_ACCOUNT_SLICES_PER_STORE / shardCount

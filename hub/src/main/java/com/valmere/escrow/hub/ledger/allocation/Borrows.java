@@ -109,7 +109,7 @@ public final class Borrows {
                 denials.denyBorrow(escrow, getSession(borrower), borrower.getQuantity(), obtainable);
                 removeBorrower(borrower);
             } else if (borrower.getQuantity() <= obtainable - supply.unresponsiveExclusive()) {
-                // One that depends on a silent store keeps waiting, but holds up nobody.
+                // A borrow that depends on an unresponsive store keeps waiting, but does not block later borrows.
                 servable.add(borrower);
                 totalQuantity = Quantities.add(totalQuantity, borrower.getQuantity());
             }
@@ -157,7 +157,7 @@ public final class Borrows {
         }
         long missing = getTotalShortage(escrow, waiting) - expectedSupply;
         if (missing > 0) {
-            // Stores have often sold what the shard thinks they hold, so ask for more the longer the first has waited.
+            // Stores have often sold part of their recorded slices, so the recall grows with the first borrower's wait.
             long requested = Math.min(missing, Quantities.LIMIT >> BORROW_TIMEOUT_TICKS) << (1 + getAgeTicks(first));
             long recalled = requested - recalls.refillPool(escrow, idleHolders, requested);
             recalls.refillPool(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);

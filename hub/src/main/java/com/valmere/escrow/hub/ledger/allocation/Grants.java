@@ -24,7 +24,10 @@ public record Grants(
         return escrow.getBalance() + getOversellLimit(escrow) - escrow.getTotalHeld();
     }
 
-    /** The limit also keeps a rolling storm, in which each store that got reclaimed units is cut off next, from reselling them. */
+    /**
+     * The limit also bounds the oversell in a rolling storm, in which each store that received reclaimed units is cut
+     * off next.
+     */
     public long getOversellLimit(Escrow escrow) {
         return settings.forbidsOversell() ? 0 : escrow.getOversellLimit();
     }

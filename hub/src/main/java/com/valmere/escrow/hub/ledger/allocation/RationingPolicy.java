@@ -8,8 +8,8 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 
 /**
- * Sizes the slices of an item that may sell out. Most of its stock stays in the pool, so that a cut puts little at stake.
- * journal/allocation.md has the measurements behind the constants.
+ * Sizes the slices of an item that may sell out. Most of its stock stays in the pool, so that a cut can strand or
+ * oversell only a little. journal/allocation.md has the measurements behind the constants.
  */
 public record RationingPolicy(Sessions sessions, SellOutDetector sellOutDetector, LedgerClock clock) {
     /** An item that was not imported with stock is the likeliest flash sale, so more of it stays in the pool. */
@@ -17,11 +17,11 @@ public record RationingPolicy(Sessions sessions, SellOutDetector sellOutDetector
 
     private static final int SURPLUS_BUDGET_DIVISOR = 2;
     private static final int SCARCE_BUDGET_DIVISOR = 10;
-    /** Before this, an item's demand is too new to tell an ordinary item from a flash sale. */
+    /** Over a shorter window, demand cannot distinguish an ordinary item from a flash sale. */
     private static final double MIN_WINDOW_MS = 600_000;
 
     private static final double COVER_MS = 2 * Demand.DAY_MS;
-    /** For a slow seller, chance matters more than the rate. */
+    /** For a slow seller, the variance of demand matters more than its mean. */
     private static final double MARGIN_LINE_COUNT = 8;
     /** Limits how far a few early sales are extrapolated. */
     private static final double MAX_EXTRAPOLATION = 64;
@@ -58,7 +58,10 @@ public record RationingPolicy(Sessions sessions, SellOutDetector sellOutDetector
         return Math.max(floor, (long) Math.min(cover + MARGIN_LINE_COUNT * lineQuantity, fairShare));
     }
 
-    /** Returns whether slices far above their targets should be recalled. True once per tenth of the stock at most. */
+    /**
+     * Returns whether slices far above their targets should be recalled. Returns true at most once for each tenth of
+     * the stock that is sold.
+     */
     boolean shouldTrim(Item item) {
         return item.getBalance() < item.getTrimBalance() - item.getTrimBalance() / 10
                 && !item.hasFlag(Escrow.Flag.PINNED)

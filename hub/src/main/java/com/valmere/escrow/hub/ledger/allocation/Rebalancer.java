@@ -92,7 +92,7 @@ public final class Rebalancer {
         return !requests.isEmpty() && requests.getFirst().ledgerIndex() <= ledgerIndex;
     }
 
-    /** Runs the oldest passes. An item stays in the queue while {@code isAwaited} says that something waits for its units. */
+    /** Runs the oldest passes. An item stays in the queue while {@code isAwaited} is true for it. */
     public void runPasses(LongPredicate isAwaited) {
         int visitCount = 0;
         for (int count = requests.size(); count > 0 && visitCount < STORE_VISITS_PER_TICK; count--) {
@@ -111,7 +111,7 @@ public final class Rebalancer {
         List<Session> stores = item.getUnassigned() >= sessions.getOpenStoreCount()
                 ? sessions.getAll()
                 : sessions.getPossibleHolders(item);
-        // After a reclaim, only borrows move units.
+        // After a reclaim, units move between stores only through borrows.
         if (!item.hasFlag(Escrow.Flag.BLOCKED) && !item.isOvercommitted()) {
             List<Session> grantees =
                     stores.stream().filter(Session::acceptsGrants).toList();
@@ -150,7 +150,10 @@ public final class Rebalancer {
                 && (grants.getHeadroom(item) < 0 || item.getTotalHeld() > SlicePlan.getMaxLiveHeld(item));
     }
 
-    /** Low stores come first. Of the others, only carriers get anything: a grant to any other would create a cell. */
+    /**
+     * Serves low stores first. Of the others, only those that carry the item get a grant, because any other would need
+     * a new cell.
+     */
     private void grantFreeUnits(Item item, SlicePlan plan) {
         for (int i = 0; i < plan.stores.size(); i++) {
             if (isExclusiveLow(plan, i) || isSliceLow(plan, i)) {

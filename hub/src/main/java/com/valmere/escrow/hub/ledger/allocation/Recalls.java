@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * part. The shard's record changes when the store reports the result.
  */
 public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts workCounts) {
-    /** After this, others stop counting on a recall. */
+    /** After this timeout, the shard no longer expects a recall to release anything. */
     private static final int TIMEOUT_TICKS = 3;
 
     private record Candidate(Session session, long surplus) {}

@@ -7,7 +7,8 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import java.util.List;
 
 /**
- * Reacts to a change of a key with the grants that need no look at other stores, and leaves the rest to the {@link Rebalancer}.
+ * Reacts to a change of a key with the grants that depend on one store alone, and leaves the rest to the {@link
+ * Rebalancer}.
  */
 public record Refills(
         Sessions sessions, AllocationPolicy policy, Grants grants, Rebalancer rebalancer, BalanceSlices balanceSlices) {
@@ -38,7 +39,10 @@ public record Refills(
         }
     }
 
-    /** The review of a watched item gives the released units to those that wait for them. Otherwise a pass hands them out. */
+    /**
+     * The review of a watched item gives the released units to those that wait for them. Otherwise a pass allocates
+     * them.
+     */
     public void handleRelease(Item item) {
         if (item.hasFlag(Escrow.Flag.WATCHED)) {
             rebalancer.markLent(item);
@@ -47,7 +51,7 @@ public record Refills(
         }
     }
 
-    /** Hands out stock that the hub has added to an item. */
+    /** Allocates stock that the hub has added to an item. */
     public void allocateByPolicy(Item item) {
         item.setFlag(Escrow.Flag.PINNED, false);
         long share = policy.getEvenShare(item);

@@ -6,12 +6,13 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.SellOutImage;
 
 /**
- * Tells a flash sale from a busy day. An item is <em>fast</em> when the last minute's rate would sell it out within an
- * hour. In a rush, thousands of ordinary items are fast at once; only a flash sale is a large share of all fast sales.
+ * Distinguishes a flash sale from a busy day. An item is <em>fast</em> when the last minute's rate would sell it out
+ * within an hour. In a rush, thousands of ordinary items are fast at once; only a flash sale is a large share of all
+ * fast sales.
  */
 public final class SellOutDetector {
     private static final double HORIZON_MINUTES = 60;
-    /** One sale of a slow seller with a few units is no rate. */
+    /** A single sale of a slow seller with little stock is too small a sample for a rate. */
     private static final double MIN_REPORT_COUNT = 20;
 
     private static final double MIN_SHARE_OF_FAST_REPORTS = 0.25;

@@ -14,10 +14,13 @@ import java.util.function.IntToLongFunction;
 final class SlicePlan {
     /** Live slices stay within this multiple of the balance, so that a sold-out item leaves no standby behind. */
     private static final int MAX_BALANCE_MULTIPLE = 2;
-    /** Nearly every line is at most this many units, so a store with as many rarely borrows, whatever its record says. */
+    /**
+     * Nearly every line has at most this many units, so a store that holds them rarely borrows, whatever its stock
+     * record is.
+     */
     private static final int MIN_EXCLUSIVE_LINE_COUNT = 5;
 
-    /** A stock record is rarely too low by more. */
+    /** A stock record is rarely too low by more than this many lines. */
     private static final int MAX_MARGIN_LINE_COUNT = 6;
 
     final List<Session> stores;

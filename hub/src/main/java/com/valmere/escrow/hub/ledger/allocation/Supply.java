@@ -4,7 +4,7 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import java.util.List;
 
 /**
- * Where one key's slices lie, from one pass over its holders.
+ * The distribution of one key's slices, computed in one pass over its holders.
  *
  * @param liveHolders the live sessions with a nonzero slice
  * @param partitionedHeld the whole slices of partitioned stores

@@ -17,8 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
- * The keys that need more than arithmetic: those that are overcommitted, or have a claim, a borrower, a sold-out
- * marker or a waiting adjustment. A mode change scans only those that its store may hold, and a command reviews only those that it touched.
+ * The keys that must be reviewed after each change: those that are overcommitted, or have a claim, a borrower, a
+ * sold-out marker or a waiting adjustment. A mode change scans only those that its store may hold, and a command
+ * reviews only those that it touched.
  */
 public final class WatchedKeys {
     private final EscrowTable table;

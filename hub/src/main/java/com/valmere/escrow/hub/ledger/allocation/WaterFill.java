@@ -8,8 +8,9 @@ final class WaterFill {
     private WaterFill() {}
 
     /**
-     * Raises {@code values} towards {@code caps} by at most {@code budget} in all, and returns the rest of the budget. Units that
-     * do not suffice for a whole level go first to the indexes whose {@code current} value has them, so that they do not move.
+     * Raises {@code values} towards {@code caps} by at most {@code budget} in all, and returns the rest of the budget.
+     * A remainder that cannot raise all values goes first to the indexes whose {@code current} value already includes
+     * it, so that no unit is moved needlessly.
      */
     static long raise(long[] values, long[] caps, long[] current, long budget) {
         if (budget <= 0) {

@@ -17,7 +17,10 @@ import java.util.function.Function;
  * that blocks an item waits for it.
  */
 public record BlockedSales(Sessions sessions, Catalog catalog, Records records) {
-    /** Compares the blocked items' totals around {@code merger}, which costs the merge of the other keys nothing. */
+    /**
+     * Compares the blocked items' totals before and after {@code merger} runs, which adds no cost to the merge of other
+     * keys.
+     */
     public CommandResult.Builder observeMerge(Report report, Function<Report, CommandResult.Builder> merger) {
         Session session = sessions.find(report.getStore());
         if (session == null || report.getIsPartial() || isConnected(session, report)) {

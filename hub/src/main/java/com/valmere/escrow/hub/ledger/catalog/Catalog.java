@@ -107,7 +107,7 @@ public final class Catalog {
             if (share == 0 || item.hasFlag(Escrow.Flag.WATCHED) || item.getHeld(session) > 0) {
                 continue;
             }
-            // The initial share takes no memory, so prefer it while it is still about the right size.
+            // The initial share takes no memory, so it is preferred while it is still close to the target.
             long initialShare = item.getInitialShare(session);
             boolean fits = initialShare <= Math.min(2 * share, grants.getGrantable(item, session, 0))
                     && share <= 2 * initialShare;

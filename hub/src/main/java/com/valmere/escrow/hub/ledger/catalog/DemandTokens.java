@@ -27,7 +27,7 @@ public final class DemandTokens {
         return true;
     }
 
-    /** Call it between commands only, because a command's own rows may displace the tokens that it must obey. */
+    /** Call it only between commands, because a command's own rows may evict the tokens against which it is checked. */
     void forgetOldestRows() {
         while (tokenByRow.size() > MAX_ROW_COUNT) {
             minToken = Math.max(minToken, tokenByRow.removeFirstLong());

@@ -2,9 +2,9 @@ package com.valmere.escrow.hub.ledger.common;
 
 import com.valmere.escrow.hub.wire.ClockImage;
 
-/** The shard's notions of time, all taken from commands. */
+/** The shard's clocks, which advance only through commands. */
 public final class LedgerClock {
-    /** A longer step between two commands is taken for a clock jump. */
+    /** A longer step between two commands is treated as a clock jump. */
     private static final long MAX_STEP_MS = 3_600_000;
 
     private long ledgerIndex;
@@ -38,7 +38,7 @@ public final class LedgerClock {
         return previousWallTimeMs;
     }
 
-    /** Returns a time that never goes back, for ageing demand and peak balances. */
+    /** Returns a monotonic time, for ageing demand and peak balances. */
     public long getElapsedMs() {
         return elapsedMs;
     }

@@ -22,7 +22,7 @@ public final class ActionBacklog {
         return loadedCount >= MAX_LOADED_COUNT;
     }
 
-    /** Waits for room for many actions, so that a page is not read again for each. */
+    /** Waits until many actions fit, so that a page is not read again for each one. */
     boolean shouldLoad() {
         return unloadedCount > 0 && loadedCount <= MAX_LOADED_COUNT - RecordList.PAGE_SIZE;
     }

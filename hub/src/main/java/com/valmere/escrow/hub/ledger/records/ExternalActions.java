@@ -148,7 +148,7 @@ public final class ExternalActions {
         return Results.ofOk();
     }
 
-    /** Applies a restore to the actions in memory. The others get it when they are loaded. */
+    /** Applies a restore to the actions in memory. The others are revised when they are loaded. */
     public void reviseBackedUpActions() {
         openActions.reviseActions();
     }

@@ -12,7 +12,7 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerImage;
 
-/** What the shard has decided, and keeps for ever: compensations, discrepancies, the feed, and the outbox. */
+/** The shard's permanent records: compensations, discrepancies, the feed, and the outbox. */
 public final class Records {
     public final RecordFile file;
     public final RecordIds ids;

@@ -45,7 +45,10 @@ public final class Restores {
         return recordedAtMs != 0 || !firstEpochByStore.isEmpty();
     }
 
-    /** Every trusted node reports the same restore. A record from the future shows a wrong clock, and covers nothing. */
+    /**
+     * Every trusted node reports the same restore. A record with a future time comes from a wrong clock, and is
+     * ignored.
+     */
     public boolean isRecorded(long trustedAtMs) {
         return trustedAtMs <= recordedAtMs && recordedAtMs <= clock.getWallTimeMs();
     }
@@ -77,7 +80,7 @@ public final class Restores {
         }
     }
 
-    /** Returns a new {@code action} with what the lost ledger may have done, if it can have had the same one. */
+    /** Returns the new {@code action}, marked as possibly attempted if the lost ledger can have had the same action. */
     public ExternalAction reviseNewAction(ExternalAction action) {
         if (action.hasSupplierCharge()) {
             // The two versions derive a charge's key differently, and the lost ledger may have used either.
@@ -95,7 +98,7 @@ public final class Restores {
                 : action;
     }
 
-    /** Returns {@code action} with what the lost ledger may have done to it, if it is unfinished in the backup. */
+    /** Returns {@code action}, marked as possibly attempted by the lost ledger if it is unfinished in the backup. */
     public ExternalAction reviseBackedUpAction(ExternalAction action) {
         ActionProgress progress = action.getProgress();
         boolean isPending = progress.getState() == State.STATE_PENDING;

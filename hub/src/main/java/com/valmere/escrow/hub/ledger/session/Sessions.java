@@ -111,7 +111,7 @@ public final class Sessions {
         mustKeepDirectiveOrder = value;
     }
 
-    /** Has {@link #finishCommand} look at the session. */
+    /** Makes {@link #finishCommand} process the session. */
     public void markForReview(Session session) {
         touchedStores.set(session.getStore());
     }

@@ -33,7 +33,7 @@ public record StoreQuotas(EscrowTable table, Settings settings) {
             sizeBytes += getSizeBytes(report);
             keyCount += report.getSums().getKeyCount();
         }
-        // Far from the limit every key counts as unknown, which spares an ordinary report the lookups.
+        // Far from the limit, every key is counted as unknown, so that an ordinary report needs no lookups.
         long maxSizeBytes = sizeBytes + keyCount * BALANCE_SIZE_BYTES;
         return session.getMemoryUsageBytes() + maxSizeBytes <= settings.getStoreMemoryLimitBytes() / 4
                 ? maxSizeBytes

@@ -116,7 +116,10 @@ public final class Rebuilds {
         return Results.ofOk();
     }
 
-    /** The rebuild at {@code index} must then keep its record, which is the only one of how far it merged the history. */
+    /**
+     * If true, the record of the rebuild at {@code index} must be kept: nothing else says how far it merged the
+     * history.
+     */
     private boolean hasLostHistory(int index, StoreSeed seed) {
         return seed.getArchivedPosition() < image.getRebuilds(index).getSeed().getArchivedPosition();
     }

@@ -34,7 +34,7 @@ import java.util.Optional;
 
 /**
  * Merges stores' reports. A report applies only if it starts at the session's cursor, and the same command moves the
- * cursor: that is the whole idempotence argument.
+ * cursor, so a repeated report has no effect.
  */
 public record ReportMerger(
         EscrowTable table,
@@ -52,7 +52,7 @@ public record ReportMerger(
         LedgerClock clock,
         WorkCounts workCounts) {
 
-    /** Returns false for a report that {@link #merge} would ignore, and for a mere renewal. */
+    /** Returns false for a report that {@link #merge} would ignore, and for one that only renews a lease. */
     public boolean changesState(Report report) {
         Session session = sessions.find(report.getStore());
         return session != null
@@ -202,7 +202,8 @@ public record ReportMerger(
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
         lastReport.getBorrowsList().forEach(borrow -> addBorrow(session, borrow));
-        // Otherwise a recovery that lapses once would leave the slices that its cut emptied to a borrow each.
+        // Otherwise, after a recovery that lapses once, each slice that the cut emptied would be refilled only by a
+        // borrow.
         cancelledKeys.forEach(key -> repeatCancelledWork(table.get(key), session));
         sessions.markForReview(session);
     }

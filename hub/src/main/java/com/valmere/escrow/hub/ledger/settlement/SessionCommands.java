@@ -22,7 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A session's life: opening, acknowledging directives, the fence, expiry and retirement. */
+/** The commands of a session's lifecycle: opening, acknowledging directives, the fence, expiry and retirement. */
 public record SessionCommands(
         EscrowTable table, Sessions sessions, Catalog catalog, WatchedKeys watchedKeys, LedgerClock clock) {
 

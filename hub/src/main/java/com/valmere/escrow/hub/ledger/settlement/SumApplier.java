@@ -103,7 +103,7 @@ public final class SumApplier {
         if (received > 0) {
             refills.grantOwnGoods(item, session, received);
         }
-        // A refill after a mere release would undo the recall.
+        // If the store has only released units, a refill would undo the recall.
         if (sum.credited > 0 || sum.spent > 0) {
             refills.refillSlice(item, session);
         }

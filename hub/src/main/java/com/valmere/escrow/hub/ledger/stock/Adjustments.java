@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * idempotency key, and those that follow from a store's count or find.
  *
  * <p>A removal waits until the grant rule would allow it or no live store holds a slice, so that no connected store can
- * sell what it removes. It states a fact, so it applies even if that leaves partitioned stores' slices unbacked. The
- * cancellation of a find is no fact, and shrinks to what the grant rule allows.
+ * sell what it removes. It records a physical loss, so it applies even if that leaves partitioned stores' slices
+ * unbacked. The cancellation of a find is only an inference, so it is reduced to what the grant rule allows.
  */
 public final class Adjustments {
     private static final String COUNT_REASON = "count";
@@ -109,7 +109,7 @@ public final class Adjustments {
         }
     }
 
-    /** Takes found units back out of the balance, as far as the ledger had them already. */
+    /** Removes found units from the balance, to the extent that the ledger already included them. */
     void cancelFind(Item item, Session session, long quantity) {
         queueRemoval(item, createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity));
     }

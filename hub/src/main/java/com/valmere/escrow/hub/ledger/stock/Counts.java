@@ -22,10 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Applies what stores learn about their shelves: counts, and goods that turn up at a till.
+ * Applies what stores learn about their shelves: counts, and goods that are found at a till.
  *
- * <p>An increase comes out of positive unlocated stock first, so that locating an imported item creates nothing. A decrease
- * first cancels negative unlocated stock, so that a loss is not deducted twice. The rest changes the balance.
+ * <p>An increase comes out of positive unlocated stock first, so that locating an imported item creates nothing. A
+ * decrease first cancels negative unlocated stock, so that a loss is not deducted twice. The rest changes the balance.
  */
 public record Counts(
         Sessions sessions,
@@ -86,7 +86,10 @@ public record Counts(
         return Results.ofImport(appliedCount + countedBeforeCount, appliedCount).addAllSkippedStores(skippedStores);
     }
 
-    /** Returns the new stock. It counts as imported, because a feed entry for each of 65 million rows would stay for ever. */
+    /**
+     * Returns the new stock. It counts as imported, because a feed entry for each of 65 million rows would be kept
+     * permanently.
+     */
     private long importRow(Item item, Session session, long quantity) {
         long change = quantity - item.getStock(session);
         long balanceChange = beginCount(item, session, change, 0);
@@ -100,7 +103,9 @@ public record Counts(
         return newStock;
     }
 
-    /** Does what precedes the change of the record, and returns the count's effect on the balance. */
+    /**
+     * Runs the steps of a count that precede the change of the stock record. Returns the count's effect on the balance.
+     */
     private long beginCount(Item item, Session session, long change, long unrecordedFound) {
         if (change > 0) {
             markStockedByStore(item);

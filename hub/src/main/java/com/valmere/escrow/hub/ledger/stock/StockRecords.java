@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 
 /**
- * Keeps each store's stock records and found stock equal to the store's own copy, and lists the records that need a recount.
- * Nothing here changes a balance: what a record gains, the item's unlocated stock loses.
+ * Keeps each store's stock records and found stock equal to the store's own copy, and lists the records that need a
+ * recount. It changes no balance: an increase of a record lowers the item's unlocated stock by the same quantity.
  */
 public final class StockRecords {
     private final EscrowTable table;

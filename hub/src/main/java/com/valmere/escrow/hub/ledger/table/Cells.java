@@ -7,9 +7,9 @@ import java.util.function.IntConsumer;
 /**
  * One small hash table per key, from store to that store's cell, all in one {@link PagedLongs}.
  *
- * <p>A table is named by a long that its key's row holds: address, cell count and log2 of the capacity; 0 is the
- * empty table. A cell's first long has its flags, its store and its demand as a float, and the slice and its
- * standby part follow. An item's cell also has the stock record. Cells are never removed.
+ * <p>A table's handle is a long that its key's row holds: address, cell count and log2 of the capacity; 0 is the empty
+ * table. A cell's first long has its flags, its store and its demand as a float, and the slice and its standby part
+ * follow. An item's cell also has the stock record. Cells are never removed.
  */
 final class Cells {
     static final int ABSENT = -1;
@@ -49,7 +49,7 @@ final class Cells {
         return table == 0 ? 0 : memory.get(getCell(table, HashCommon.mix(store)));
     }
 
-    /** Adds a zero cell for a store that has none, and returns the table's new name. */
+    /** Adds a zero cell for a store that has none, and returns the table's new handle. */
     long insert(long table, int store) {
         int capacity = getCapacity(table);
         boolean isFull = getCount(table) >= (capacity <= MAX_FULL_CAPACITY ? capacity : capacity - capacity / 4);
@@ -101,7 +101,10 @@ final class Cells {
         memory.set(cell + field, value);
     }
 
-    /** Moves a table here from {@code source}, whose cells may be smaller, and returns its new name. Cells keep their order. */
+    /**
+     * Moves a table here from {@code source}, whose cells may be smaller, and returns its new handle. Cells keep their
+     * order.
+     */
     long moveTable(Cells source, long table) {
         if (table == 0) {
             return 0;

@@ -27,7 +27,7 @@ public final class Item extends Escrow {
 
     static final int ITEM_ROW_SIZE = TOTAL_STOCK + 3;
 
-    /** One of the three regions can be cut off and strand nothing. */
+    /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;
 
     private static final int GRAMS_PER_LINE = 800;

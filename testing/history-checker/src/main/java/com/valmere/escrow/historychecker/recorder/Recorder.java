@@ -22,7 +22,9 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Records one run: the setup, the load, the resolution of unknown outcomes and the final state. It judges nothing. */
+/**
+ * Records one run: the setup, the load, the resolution of unknown outcomes and the final state. It performs no checks.
+ */
 public final class Recorder {
     private static final int FINAL_REPLAY_COUNT = 500;
     private static final int RESOLVER_COUNT = 16;
