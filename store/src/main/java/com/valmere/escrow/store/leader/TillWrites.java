@@ -13,6 +13,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
+import com.valmere.escrow.store.link.Borrows;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Result;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Serves a till's writes on the leader. One that its slices cover takes a single Raft commit. */
 public final class TillWrites {
     private static final long CATALOG_POLL_INTERVAL_MS = 25;
-
-    /** Covers nearly every redemption, and leaves a large balance to the other stores that share it. */
-    private static final long PREFETCHED_POINTS = 5_000;
 
     private static final HttpResponse PREFETCH_RESPONSE =
             new HttpResponse(202, HttpResponse.JSON, "{}".getBytes(StandardCharsets.UTF_8), Map.of());
@@ -82,7 +80,7 @@ public final class TillWrites {
             quantities.addTo(line.itemKey(), line.quantity());
         }
         if (prefetch.accountKey() != Operation.NO_ACCOUNT) {
-            quantities.put(prefetch.accountKey(), PREFETCHED_POINTS);
+            quantities.put(prefetch.accountKey(), Borrows.PREFETCHED_POINTS);
         }
         quantities
                 .long2LongEntrySet()

@@ -32,6 +32,9 @@ public final class Borrows {
         void retryAttempt();
     }
 
+    /** Covers nearly every redemption, and leaves a large balance to the other stores that share it. */
+    public static final long PREFETCHED_POINTS = 5_000;
+
     private static final int MAX_PREFETCHED_KEY_COUNT = 4_096;
 
     /** @param isRequested whether a borrow was sent after the need arose, so that a denial is current enough for it */

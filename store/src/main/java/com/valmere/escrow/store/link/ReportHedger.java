@@ -8,6 +8,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a borrow independent of any one hub. It repeats a late urgent report through the other two gateways in turn, and
@@ -15,7 +16,7 @@ import java.util.List;
  *
  * <p>A repeated report is a duplicate, which the shard merges only if it starts at the cursor. Confined to the event loop.
  */
-final class ReportHedger {
+public final class ReportHedger {
     /** Twice a healthy answer's time from a shard leader in another hub. */
     private static final long HEDGE_DELAY_MS = 150;
 
@@ -25,19 +26,19 @@ final class ReportHedger {
     private static final int MAX_HEDGE_SIZE_BYTES = 8 << 10;
 
     private final NodeContext context;
-    private final Committer committer;
+    private final BooleanSupplier isStopped;
     private final Gateways gateways;
     private final BitSet scheduledShards = new BitSet();
     private long nextConnectTimeMs = Long.MIN_VALUE;
 
-    ReportHedger(NodeContext context, Committer committer, Gateways gateways) {
+    public ReportHedger(NodeContext context, BooleanSupplier isStopped, Gateways gateways) {
         this.context = context;
-        this.committer = committer;
+        this.isStopped = isStopped;
         this.gateways = gateways;
     }
 
     /** Sends the other gateways an empty message at intervals, because a hub cannot dial a store. */
-    void maintainConnections() {
+    public void maintainConnections() {
         long nowMs = context.loop().getMonotonicTimeMs();
         if (nowMs >= nextConnectTimeMs) {
             nextConnectTimeMs = nowMs + CONNECT_INTERVAL_MS;
@@ -46,7 +47,7 @@ final class ReportHedger {
     }
 
     /** Hedges {@code report}, if it may delay a borrow, for as long as {@code window} has no answer and a sale may wait. */
-    void watchReport(Report report, ReportWindow window) {
+    public void watchReport(Report report, ReportWindow window) {
         if (mayDelayBorrow(report, window) && !scheduledShards.get(report.getShard())) {
             scheduledShards.set(report.getShard());
             checkReports(report.getShard(), window, 0);
@@ -61,7 +62,7 @@ final class ReportHedger {
                         && nowMs - report.getSendTimeMs() < context.timeouts().borrowTimeoutMs())
                 .findFirst()
                 .orElse(null);
-        if (oldest == null || committer.isStopped()) {
+        if (oldest == null || isStopped.getAsBoolean()) {
             scheduledShards.clear(shard);
             return;
         }

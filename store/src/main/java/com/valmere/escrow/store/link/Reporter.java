@@ -74,7 +74,7 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.directory = resources.directory();
         this.borrows = new Borrows(context, state, this::requestReport);
-        this.hedger = new ReportHedger(context, committer, gateways);
+        this.hedger = new ReportHedger(context, committer::isStopped, gateways);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
         this.initialPosition = state.getLog().getPosition();

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class EmulatedSession {
     private static final long NOT_STAGING = -1;
     private static final int MAX_UNSTAGED_EVENT_COUNT = ReportSettings.DEFAULT.maxUnstagedEventCount();
 
-    private record OpenBorrow(Borrow request, long startTimeMs, boolean isInRecovery) {}
+    private record OpenBorrow(Borrow request, long startTimeMs, Recorder timesMs) {}
 
     private final NodeContext context;
     private final int shard;
@@ -71,15 +72,28 @@ final class EmulatedSession {
         return ledgerIndex;
     }
 
+    ReportWindow getWindow() {
+        return window;
+    }
+
     UnmergedSums getSums() {
         return sums;
     }
 
-    void requestBorrow(long key, long quantity) {
-        if (!openBorrowByKey.containsKey(key)) {
-            Borrow request =
-                    Borrow.newBuilder().setKey(key).setQuantity(quantity).build();
-            openBorrowByKey.put(key, new OpenBorrow(request, getTimeMs(), !isConnected()));
+    /** A sale's borrow replaces a prefetch of the same key. */
+    void requestBorrow(long key, long quantity, boolean isPrefetch) {
+        OpenBorrow earlier = openBorrowByKey.get(key);
+        if (earlier == null || (earlier.request().getIsPrefetch() && !isPrefetch)) {
+            Borrow request = Borrow.newBuilder()
+                    .setKey(key)
+                    .setQuantity(quantity)
+                    .setIsPrefetch(isPrefetch)
+                    .build();
+            Recorder borrowTimesMs =
+                    isConnected() ? observations.borrowTimesMs() : observations.recoveryBorrowTimesMs();
+            openBorrowByKey.put(
+                    key,
+                    new OpenBorrow(request, getTimeMs(), isPrefetch ? observations.prefetchTimesMs() : borrowTimesMs));
             unsentBorrows.add(request);
             isDue = true;
         }
@@ -88,8 +102,7 @@ final class EmulatedSession {
     void finishBorrow(long key) {
         OpenBorrow borrow = openBorrowByKey.remove(key);
         if (borrow != null) {
-            (borrow.isInRecovery() ? observations.recoveryBorrowTimesMs() : observations.borrowTimesMs())
-                    .recordValue(getTimeMs() - borrow.startTimeMs());
+            borrow.timesMs().recordValue(getTimeMs() - borrow.startTimeMs());
         }
     }
 
@@ -118,6 +131,9 @@ final class EmulatedSession {
     /** Returns the report that is due, if any. At a tick, it returns a probe if no report is possible. */
     Report.@Nullable Builder takeReport(long position, boolean isTick) {
         isDue |= isTick && isLive();
+        if (isTick) {
+            expireBorrows();
+        }
         if (!isDue || !window.isOpen()) {
             return isTick ? createProbe() : null;
         }
@@ -134,10 +150,6 @@ final class EmulatedSession {
             unsentBorrows.clear();
         }
         return report;
-    }
-
-    void trackReport(Report report) {
-        window.trackReport(report);
     }
 
     void handleReply(Reply reply, long position, Consumer<Directive> directiveConsumer) {
@@ -159,6 +171,15 @@ final class EmulatedSession {
             reconnectSession(reply, position);
         } else if (isLive() && reply.getEpoch() == epoch) {
             applyReply(reply, directiveConsumer);
+        }
+    }
+
+    /** A borrow without an answer counts with the time until its timeout was noticed. */
+    private void expireBorrows() {
+        for (OpenBorrow borrow : List.copyOf(openBorrowByKey.values())) {
+            if (getTimeMs() - borrow.startTimeMs() >= context.timeouts().borrowTimeoutMs()) {
+                finishBorrow(borrow.request().getKey());
+            }
         }
     }
 

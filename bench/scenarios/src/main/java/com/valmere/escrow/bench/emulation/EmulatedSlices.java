@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.store.link.Borrows;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -64,6 +65,12 @@ final class EmulatedSlices {
         getSums(key).markDelivered(key);
     }
 
+    void prefetchAccount(long key) {
+        if (getExclusive(key) < Borrows.PREFETCHED_POINTS && getSession(key).isLive()) {
+            getSession(key).requestBorrow(key, Borrows.PREFETCHED_POINTS, true);
+        }
+    }
+
     /** Returns whether {@code directive} caused an event, which takes a position. */
     boolean applyDirective(int shard, Directive directive) {
         hasNewEvent = false;
@@ -112,7 +119,7 @@ final class EmulatedSlices {
         if (soldOutKeys.contains(key)) {
             return Coverage.SHORT;
         }
-        session.requestBorrow(key, quantity);
+        session.requestBorrow(key, quantity, false);
         return Coverage.BORROWING;
     }
 

@@ -3,7 +3,6 @@ package com.valmere.escrow.bench.emulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.admin.deployment.Regions;
-import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -14,7 +13,8 @@ import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
-import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.link.Gateways;
+import com.valmere.escrow.store.link.ReportHedger;
 import com.valmere.escrow.traffic.Traffic;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,17 +28,17 @@ public final class EmulatedStore {
     /** Shorter than the report interval, so that most borrows need a report of their own. */
     private static final long SALE_INTERVAL_MS = 100;
 
-    private static final long CONNECT_INTERVAL_MS = 10_000;
-
     private final NodeContext context;
     private final Observations observations;
     private final List<EmulatedSession> sessions;
     private final EmulatedSlices slices;
     private final EmulatedHistory history;
     private final EmulatedTills tills;
+    private final Gateways gateways;
+    private final ReportHedger hedger;
     private final double salesPerMs;
     private @Nullable EmulatedSubscription subscription;
-    private NodeId gateway;
+
     private double dueSaleCount;
     private long lastSaleTimeMs;
     private long healPosition;
@@ -60,14 +60,18 @@ public final class EmulatedStore {
         this.salesPerMs = traffic.stores().getSalesPerSecond(store) / 1_000;
         this.lastSaleTimeMs = context.loop().getMonotonicTimeMs();
         this.dueSaleCount = context.random().nextDouble();
-        this.gateway = NodeId.ofHub(Regions.getDefaultRegion(store), Keys.getHomeShard(store, context.shardCount()));
+        this.gateways = new Gateways(context, Regions.getDefaultRegion(store));
+        this.hedger = new ReportHedger(context, () -> isCut, gateways);
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
         context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
-        context.network().addDisconnectListener(this::handleDisconnect);
+        context.network().addDisconnectListener(gateways::handleDisconnect);
         scheduleUnlessCut(SALE_INTERVAL_MS, this::sellDueBaskets);
-        scheduleUnlessCut(CONNECT_INTERVAL_MS, this::connectToAllHubs);
-        scheduleUnlessCut(context.timeouts().reportIntervalMs(), () -> sendReports(true));
-        scheduleUnlessCut(EmulatedHistory.ANNOUNCE_INTERVAL_MS, () -> history.announcePosition(gateway));
+
+        scheduleUnlessCut(context.timeouts().reportIntervalMs(), () -> {
+            sendReports(true);
+            hedger.maintainConnections();
+        });
+        scheduleUnlessCut(EmulatedHistory.ANNOUNCE_INTERVAL_MS, () -> history.announcePosition(gateways.getGateway()));
     }
 
     public int getStore() {
@@ -106,7 +110,7 @@ public final class EmulatedStore {
     public void subscribeToAllowances() {
         subscription = new EmulatedSubscription(
                 context,
-                () -> isCut ? null : gateway,
+                () -> isCut ? null : gateways.getGateway(),
                 observations,
                 sessions.stream().mapToLong(EmulatedSession::getLedgerIndex));
     }
@@ -124,7 +128,7 @@ public final class EmulatedStore {
 
     /** Sells a backlog. The store must be cut off, and ignores its event loop meanwhile, so any thread may call this. */
     public void sellBacklog(int saleCount) {
-        tills.sellBaskets(saleCount);
+        tills.sellBaskets(saleCount, false);
         sessions.forEach(session -> session.getSums().closeRange(history.getPosition()));
     }
 
@@ -159,22 +163,15 @@ public final class EmulatedStore {
                         }));
     }
 
-    /** Each hub sends copies of grants and recalls, but cannot dial a store. */
-    private void connectToAllHubs() {
-        gateway.getGroupMembers().forEach(node -> context.network().send(node, Channel.SESSION, ByteString.EMPTY));
-    }
-
     private void sellDueBaskets() {
         sessions.forEach(EmulatedSession::checkLease);
-        if (tills.hasWaitingSales()) {
-            tills.refuseOverdueSales();
-        }
+        tills.advanceWaitingSales();
         // A late timer sells what it missed, so that a busy driver does not lower the rate.
         long elapsedMs = getLoop().getMonotonicTimeMs() - lastSaleTimeMs;
         lastSaleTimeMs += elapsedMs;
         observations.driverLagsMs().recordValue(Math.max(0, elapsedMs - SALE_INTERVAL_MS));
         dueSaleCount += isSelling ? salesPerMs * (double) elapsedMs : 0;
-        tills.sellBaskets((int) dueSaleCount);
+        tills.sellBaskets((int) dueSaleCount, true);
         dueSaleCount %= 1;
         sendReports(false);
     }
@@ -192,12 +189,17 @@ public final class EmulatedStore {
                 Report report = builder.setDirectoryIndex(
                                 subscription == null ? Long.MAX_VALUE : subscription.getLedgerIndex(session.getShard()))
                         .build();
-                session.trackReport(report);
+                session.getWindow().trackReport(report);
+                hedger.watchReport(report, session.getWindow());
                 message.addReports(report);
             }
         }
         if (message.getReportsCount() > 0) {
-            context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+            context.network()
+                    .send(
+                            gateways.getGateway(),
+                            Channel.SESSION,
+                            message.build().toByteString());
         }
     }
 
@@ -225,12 +227,6 @@ public final class EmulatedStore {
                 : directive.getSoldOut().getKeysList()) {
             session.finishBorrow(key);
             tills.refuseSalesOfKey(key);
-        }
-    }
-
-    private void handleDisconnect(NodeId peer) {
-        if (peer.equals(gateway)) {
-            gateway = NodeId.ofHub(gateway.replica() % NodeId.REPLICA_COUNT + 1, gateway.group());
         }
     }
 }

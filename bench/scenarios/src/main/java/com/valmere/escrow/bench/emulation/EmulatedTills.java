@@ -5,17 +5,23 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.traffic.OperationSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** The sales of an emulated store. A sale that its slices do not cover waits for a borrow. Confined to the store's event loop. */
+/**
+ * The sales of an emulated store. A redemption is prefetched, and a sale that its slices do not cover waits for a borrow.
+ * Confined to the store's event loop.
+ */
 final class EmulatedTills {
     private static final Identity UNUSED_IDENTITY = new Identity("", 0);
+    private static final long PREFETCH_LEAD_MS = 1_000;
 
     /** @param generated {@code sale} with product indexes in place of its item keys */
-    private record PendingSale(Operation.Sale generated, Operation.Sale sale, long deadlineMs) {}
+    private record PendingSale(Operation.Sale generated, Operation.Sale sale, long startTimeMs) {}
 
     private final NodeContext context;
     private final OperationSource operations;
@@ -24,6 +30,7 @@ final class EmulatedTills {
     private final Observations observations;
     private final Consumer<Operation.Sale> saleListener;
     private final List<PendingSale> waitingSales = new ArrayList<>();
+    private final Deque<PendingSale> prefetchedSales = new ArrayDeque<>();
 
     /** @param saleListener gets each accepted sale */
     EmulatedTills(
@@ -41,14 +48,16 @@ final class EmulatedTills {
         this.saleListener = saleListener;
     }
 
-    void sellBaskets(int saleCount) {
-        long deadlineMs =
-                context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs();
+    void sellBaskets(int saleCount, boolean prefetches) {
+        long nowMs = context.loop().getMonotonicTimeMs();
         for (int i = 0; i < saleCount; i++) {
             Operation.Sale generated = (Operation.Sale) operations.createOperation(0);
-            PendingSale pending = new PendingSale(generated, catalog.resolveKeys(generated), deadlineMs);
-            if (!decideSale(pending)) {
-                waitingSales.add(pending);
+            Operation.Sale sale = catalog.resolveKeys(generated);
+            if (prefetches && sale.redeemPoints() > 0) {
+                slices.prefetchAccount(sale.accountKey());
+                prefetchedSales.add(new PendingSale(generated, sale, nowMs + PREFETCH_LEAD_MS));
+            } else {
+                startSale(new PendingSale(generated, sale, nowMs));
             }
         }
     }
@@ -62,13 +71,28 @@ final class EmulatedTills {
                 || pending.sale().lines().stream().anyMatch(line -> line.itemKey() == key));
     }
 
-    void refuseOverdueSales() {
+    /** Starts the prefetched sales that are due, and refuses the sales whose borrows have timed out. */
+    void advanceWaitingSales() {
         long nowMs = context.loop().getMonotonicTimeMs();
-        observations.timedOutSaleCount().add(refuseWaitingSales(pending -> nowMs >= pending.deadlineMs()));
+        while (!prefetchedSales.isEmpty() && prefetchedSales.element().startTimeMs() <= nowMs) {
+            startSale(prefetchedSales.remove());
+        }
+        if (!waitingSales.isEmpty()) {
+            long timeoutMs = context.timeouts().borrowTimeoutMs();
+            observations
+                    .timedOutSaleCount()
+                    .add(refuseWaitingSales(pending -> nowMs - pending.startTimeMs() >= timeoutMs));
+        }
     }
 
     boolean hasWaitingSales() {
-        return !waitingSales.isEmpty();
+        return !waitingSales.isEmpty() || !prefetchedSales.isEmpty();
+    }
+
+    private void startSale(PendingSale pending) {
+        if (!decideSale(pending)) {
+            waitingSales.add(pending);
+        }
     }
 
     /** Returns the number of refused sales. */

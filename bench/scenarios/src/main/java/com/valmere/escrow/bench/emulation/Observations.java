@@ -10,6 +10,7 @@ import org.HdrHistogram.Recorder;
  *
  * @param borrowTimesMs from a borrow to its grant or denial, in connected sessions
  * @param recoveryBorrowTimesMs the same in recovering sessions
+ * @param prefetchTimesMs from a prefetch to its grant or denial
  * @param leaseAgesMs the age of each connected session's lease, sampled before each sale
  * @param driverLagsMs how late the stores' timers ran, which is not caused by the hubs
  * @param lostLeaseCount the connected sessions whose lease lapsed, or that their shard expired, without a cut
@@ -19,6 +20,7 @@ import org.HdrHistogram.Recorder;
 public record Observations(
         Recorder borrowTimesMs,
         Recorder recoveryBorrowTimesMs,
+        Recorder prefetchTimesMs,
         Recorder leaseAgesMs,
         Recorder driverLagsMs,
         LongAdder lostLeaseCount,
@@ -31,6 +33,7 @@ public record Observations(
 
     Observations() {
         this(
+                new Recorder(SIGNIFICANT_DIGITS),
                 new Recorder(SIGNIFICANT_DIGITS),
                 new Recorder(SIGNIFICANT_DIGITS),
                 new Recorder(SIGNIFICANT_DIGITS),
@@ -51,6 +54,7 @@ public record Observations(
             consumer.accept("borrow_timeouts", timedOutSaleCount.sumThenReset());
             drainBorrowTimes("borrow", borrowTimesMs, consumer);
             drainBorrowTimes("recovery_borrow", recoveryBorrowTimesMs, consumer);
+            drainBorrowTimes("prefetch_borrow", prefetchTimesMs, consumer);
         }
         consumer.accept("oldest_lease_ms", leaseAgesMs.getIntervalHistogram().getMaxValue());
         consumer.accept("driver_lag_ms", driverLagsMs.getIntervalHistogram().getMaxValue());
