@@ -1,0 +1,2 @@
+/** Clients of a deployment's HTTP APIs, with its tokens and certificates. */
+package com.valmere.escrow.admin.api;

@@ -1,0 +1,2 @@
+/** Imports of products, accounts and stock from CSV files. */
+package com.valmere.escrow.admin.importing;

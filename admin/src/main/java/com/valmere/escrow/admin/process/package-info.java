@@ -1,0 +1,2 @@
+/** Background processes and ports on this machine. */
+package com.valmere.escrow.admin.process;

@@ -1,0 +1,2 @@
+/** The {@code escrow bench} subcommands. */
+package com.valmere.escrow.bench.commands;

@@ -1,0 +1,2 @@
+/** Compares what tills were told with what the hubs recorded. */
+package com.valmere.escrow.bench.check;

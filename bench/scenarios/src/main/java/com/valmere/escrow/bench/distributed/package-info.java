@@ -1,0 +1,2 @@
+/** Runs a scenario in steps on many machines, and combines their results. */
+package com.valmere.escrow.bench.distributed;

@@ -1,0 +1,2 @@
+/** A seeded generator of retail traffic, with the products, shelves and accounts that fit it. No I/O. */
+package com.valmere.escrow.traffic;

@@ -1,0 +1,2 @@
+/** The guided demonstration of a cut and its recovery. */
+package com.valmere.escrow.cli.demo;

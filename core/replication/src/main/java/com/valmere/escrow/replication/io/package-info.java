@@ -1,0 +1,2 @@
+/** File operations that the log, the gate and snapshots share. */
+package com.valmere.escrow.replication.io;

@@ -1,0 +1,2 @@
+/** The Raft log on disk, and its recovery after a crash. */
+package com.valmere.escrow.replication.log;

@@ -1,0 +1,2 @@
+/** Writes, stores and transfers snapshots. */
+package com.valmere.escrow.replication.snapshot;

@@ -1,0 +1,2 @@
+/** {@code NodeContext} in production: Netty's event loop, files and metrics. */
+package com.valmere.escrow.transport;

@@ -1,0 +1,2 @@
+/** Certificates, their authority, and API tokens. */
+package com.valmere.escrow.transport.security;

@@ -1,0 +1,2 @@
+/** Loyalty accounts and gift cards: signups, issues, imports and roaming allowances. */
+package com.valmere.escrow.hub.ledger.accounts;

@@ -1,0 +1,2 @@
+/** Products, their settings and their blocks. */
+package com.valmere.escrow.hub.ledger.catalog;

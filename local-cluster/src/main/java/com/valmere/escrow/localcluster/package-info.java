@@ -1,0 +1,2 @@
+/** A whole chain of processes on this machine. */
+package com.valmere.escrow.localcluster;

@@ -1,0 +1,2 @@
+/** A node's configuration file. */
+package com.valmere.escrow.node.config;

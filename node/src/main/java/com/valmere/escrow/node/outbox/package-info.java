@@ -1,0 +1,2 @@
+/** Sends the outbox's requests with the JDK's HTTP client. */
+package com.valmere.escrow.node.outbox;

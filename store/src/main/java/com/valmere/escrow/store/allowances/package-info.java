@@ -1,0 +1,2 @@
+/** The store's copy of the roaming allowances. */
+package com.valmere.escrow.store.allowances;

@@ -1,0 +1,2 @@
+/** Disk files for data that can be computed again. */
+package com.valmere.escrow.store.cache;

@@ -1,0 +1,2 @@
+/** Checks a recorded history against each promise. */
+package com.valmere.escrow.historychecker.checker;

@@ -1,0 +1,2 @@
+/** The file that records every request, response and fault of a run. */
+package com.valmere.escrow.historychecker.history;

@@ -1,0 +1,2 @@
+/** A chain of production nodes in the simulator. */
+package com.valmere.escrow.simulation;
