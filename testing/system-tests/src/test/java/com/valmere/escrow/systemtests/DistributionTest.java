@@ -5,6 +5,7 @@ import static com.valmere.escrow.systemtests.harness.Distribution.buildCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import java.io.IOException;
@@ -48,6 +49,24 @@ class DistributionTest {
                         .replace(' ', '-')
                         .toLowerCase(Locale.ROOT))
                 .toList();
+    }
+
+    @Test
+    void onlyTheBenchArchiveHasTheBenchmarks() {
+        String benchJarPattern = ".*(bench|traffic|simulat|postgresql|jedis).*";
+        assertThat(Distribution.getHome().resolve("lib")).isDirectoryNotContaining("regex:.*/lib/" + benchJarPattern);
+        CommandResult result = runProcess(buildCommand("bench", "store", "--rate", 33));
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errorOutput()).contains("escrow-bench-VERSION.tar.gz");
+
+        Path benchHome = Distribution.unpackBenchArchive();
+        ProcessBuilder help =
+                new ProcessBuilder(benchHome.resolve("bin", "escrow").toString(), "bench", "--help");
+        assertThat(runProcess(help).requireSuccess()).contains("flash-sale");
+        assertThat(benchHome.resolve("lib", "classpath.txt"))
+                .content()
+                .contains("escrow-node")
+                .doesNotContainPattern(benchJarPattern);
     }
 
     @Test

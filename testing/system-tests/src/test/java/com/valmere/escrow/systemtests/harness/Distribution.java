@@ -19,14 +19,23 @@ public final class Distribution {
     /** Returns the unpacked archive, in a temporary directory outside the checkout. */
     public static synchronized Path getHome() {
         if (home == null) {
-            Path directory = createTemporaryDirectory();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> TestChain.deleteDirectory(directory)));
-            Path archive = getArchive();
-            CommandResult.runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
-                    .requireSuccess();
-            home = directory.resolve(NAME);
+            home = unpackArchive(PROJECT_DIRECTORY.resolve("cli"), NAME);
         }
         return home;
+    }
+
+    /** Returns the unpacked archive that also has the benchmarks. */
+    public static Path unpackBenchArchive() {
+        return unpackArchive(PROJECT_DIRECTORY.resolve("bench", "commands"), NAME.replace("escrow", "escrow-bench"));
+    }
+
+    private static Path unpackArchive(Path module, String name) {
+        Path directory = createTemporaryDirectory();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> TestChain.deleteDirectory(directory)));
+        Path archive = module.resolve("target", name + ".tar.gz");
+        CommandResult.runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
+                .requireSuccess();
+        return directory.resolve(name);
     }
 
     /** Makes the nodes that this JVM starts run from the archive's jars, as the launcher does. */
