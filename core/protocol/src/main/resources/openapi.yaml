@@ -1254,6 +1254,25 @@ paths:
                   merged_position: {type: integer, format: int64}
                   restart_position: {type: integer, format: int64}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/archive-fork:
+    get:
+      tags: [hub]
+      operationId: detectArchiveFork
+      summary: Compare the three hubs' histories of a store
+      description: Compares the content of the positions that every hub has archived and not pruned. Needs all three hubs.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200':
+          description: The result of the comparison.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [is_forked]
+                properties:
+                  is_forked: {type: boolean, description: 'The hubs differ, until `escrow store salvage` repairs them.'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/salvage:
     get:
       tags: [hub]
@@ -1273,8 +1292,6 @@ paths:
                   archived_position: {type: integer, format: int64}
                   last_operation_position: {type: integer, format: int64}
                   last_operation_time_ms: {type: integer, format: int64}
-                  pruned_position: {type: integer, format: int64}
-                  operation_count: {type: integer, format: int64, description: The operations after `pruned_position`.}
                   stamp_positions: {type: array, items: {type: integer, format: int64}}
                   sessions:
                     type: array
@@ -1379,6 +1396,10 @@ paths:
                               ledger_value: {type: [integer, 'null'], format: int64}
                               history_value: {type: integer, format: int64}
                         unbooked_stores: {type: array, items: {type: integer}}
+                        forked_stores:
+                          type: array
+                          description: The stores whose history differs between the hubs. Each counts in `difference_count`.
+                          items: {type: integer}
                         slices: {type: array, items: {$ref: '#/components/schemas/SliceDigest'}}
         '202': {description: The audit is still running. Repeat the request at the same node.}
         default: {$ref: '#/components/responses/Problem'}

@@ -2,6 +2,7 @@ package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.api.DeploymentClient;
+import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.salvage.BlockRecovery;
 import com.valmere.escrow.admin.salvage.CatalogRecovery;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
@@ -59,12 +60,14 @@ abstract class StoreRestartCommand extends BaseCommand {
             }
             sources.addNamedDirectories(stopped);
             stopped.listStores().stream().filter(openStores::contains).forEach(stores::add);
-            List<Integer> retiredStores = stopped.listStores().stream()
-                    .filter(store -> !openStores.contains(store))
-                    .toList();
+            Set<Integer> retiredStores = new TreeSet<>(stopped.listStores());
+            retiredStores.removeAll(openStores);
             requireRetired(client, retiredStores);
             Salvage salvage =
                     new Salvage(new DeploymentAccess(client), Duration.ofSeconds(timeoutSeconds), getOutput()::println);
+            if (selection == null) {
+                retiredStores.addAll(salvage.selectForkedStores(listRetiredStores(client)));
+            }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores());
             printList("Plan: salvage the retired stores", retiredStores);
@@ -101,7 +104,14 @@ abstract class StoreRestartCommand extends BaseCommand {
         }
     }
 
-    private static void requireRetired(DeploymentClient client, List<Integer> stores) {
+    private static List<Integer> listRetiredStores(DeploymentClient client) {
+        return client.createHubClient().listStores().stream()
+                .filter(HubClient.Store::isRetired)
+                .map(HubClient.Store::store)
+                .toList();
+    }
+
+    private static void requireRetired(DeploymentClient client, Collection<Integer> stores) {
         for (int store : stores) {
             if (!client.createHubClient().getStore(store).isRetired()) {
                 throw new CommandException("--from names a directory of store " + store

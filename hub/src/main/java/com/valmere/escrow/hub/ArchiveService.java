@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.archive.query.HistoryEndpoints;
 import com.valmere.escrow.hub.archive.query.HistoryReader;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.OperationDeleter;
 import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
 import com.valmere.escrow.hub.archive.transfer.Scrubber;
 import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
@@ -64,13 +65,14 @@ final class ArchiveService {
         feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
         auditEndpoint = new AuditEndpoint(context, client, skus);
-        recovery = new RecoveryService(context, ledger, storage, replicator.getDownloader(), client, skus);
+        OperationDeleter deleter = new OperationDeleter(context, storage);
+        recovery = new RecoveryService(context, ledger, storage, deleter, replicator.getDownloader(), client, skus);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);
         MergedHistoryBarrier barrier = new MergedHistoryBarrier(context, ledger, storage, sources);
         excessReturns = new ExcessReturnFinder(context, storage, barrier::awaitMergedHistory);
         excessReturns.start();
         new Pruner(context, ledger, storage).start();
-        reversals = new ReversalScanner(context, storage, client, barrier);
+        reversals = new ReversalScanner(context, storage, client, barrier, deleter::getRevision);
         reversals.start();
         rpc.serve(this::handleRequest);
     }
@@ -111,6 +113,10 @@ final class ArchiveService {
             case SALVAGE_PAGE -> recovery.salvagePage(request).thenApply(response::setRendered);
             case GET_CLOSED_POSITION ->
                 recovery.getClosedPosition(request.getGetClosedPosition()).thenApply(response::setClosedPosition);
+            case GET_DIGEST -> recovery.computeDigest(request.getGetDigest()).thenApply(response::setDigest);
+            case DETECT_FORK -> recovery.detectFork(request.getDetectFork()).thenApply(response::setIsForked);
+            case DELETE_OPERATIONS ->
+                recovery.deleteOperations(request.getDeleteOperations()).thenApply(_ -> response);
             case ADD_REVERSALS -> excessReturns.receiveBatch(request.getAddReversals());
             case DISCARD_INCARNATION ->
                 excessReturns

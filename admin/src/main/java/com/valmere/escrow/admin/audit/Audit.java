@@ -92,9 +92,11 @@ public final class Audit {
         for (HubAudit audit : hubAudits) {
             String prefix = "hub " + audit.hub() + ": ";
             audit.differences().forEach(difference -> differences.add(prefix + describeDifference(difference)));
-            if (audit.differenceCount() > audit.differences().size()) {
-                differences.add(
-                        prefix + (audit.differenceCount() - audit.differences().size()) + " more differences");
+            long unlistedCount = audit.differenceCount()
+                    - audit.differences().size()
+                    - audit.forkedStores().size();
+            if (unlistedCount > 0) {
+                differences.add(prefix + unlistedCount + " more differences");
             }
             if (!audit.unbookedStores().isEmpty() && audit.differenceCount() + audit.pendingGiftCardCount() > 0) {
                 unverified.add(prefix + "the history gaps of rebuilt stores " + audit.unbookedStores()
@@ -108,6 +110,7 @@ public final class Audit {
                         prefix + "the issue of " + audit.pendingGiftCardCount() + " gift cards is not archived yet");
             }
         }
+        differences.addAll(SalvageChecks.describeForks(hubAudits));
         if (slices != null) {
             differences.addAll(slices.compareStores(hubAudits));
         }
@@ -124,7 +127,7 @@ public final class Audit {
                 differences.isEmpty() ? verdict : Verdict.DIFFERENT,
                 hubAudits.stream().map(HubAudit::withoutSlices).toList(),
                 slices == null ? 0 : slices.getComparedStoreCount(),
-                differences,
+                differences.stream().distinct().toList(),
                 unverified,
                 slices == null ? List.of() : slices.describeSkippedNodes());
     }

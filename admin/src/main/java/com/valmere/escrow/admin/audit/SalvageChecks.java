@@ -5,6 +5,7 @@ import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.hub.audit.HubAudit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +26,13 @@ final class SalvageChecks {
                         .flatMap(Diagnosis::describeFindings)
                         .map(finding -> finding + ADVICE)
                         .toList();
+    }
+
+    static List<String> describeForks(List<HubAudit> hubAudits) {
+        return hubAudits.stream()
+                .flatMap(audit -> audit.forkedStores().stream())
+                .map(store -> "store " + store + " " + Diagnosis.FORK_FINDING + ADVICE)
+                .toList();
     }
 
     /** Returns what old copies have reported to the hubs, unless a later rebuild has declared their disks lost. */

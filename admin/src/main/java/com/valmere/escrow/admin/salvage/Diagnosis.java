@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param omissions in the same form, the data that a salvage of the running nodes does not read, with the remedy
  */
 public record Diagnosis(int store, boolean hasQuorum, List<String> findings, List<String> omissions) {
+    public static final String FORK_FINDING = "has different branches in the hubs' archives";
 
     /** The store is read between two reads of the hubs, so a difference in either direction is no race with its sales. */
     static Diagnosis diagnoseStore(SalvageClient client, int store) {
@@ -46,9 +47,8 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings, Lis
                     store, true, List.of("is unknown to the hubs, whose backup precedes its opening"), omissions);
         }
         List<String> findings = new ArrayList<>();
-        if (haveDifferentBranches(client.probeHubStatuses(store))) {
-            findings.add("has different branches in the hubs' archives");
-            omissions.add("has an archived branch that hub 1 lacks; see Limits in docs/recovery.md");
+        if (client.probeArchiveFork(store)) {
+            findings.add(FORK_FINDING);
         }
         logsByNode.forEach((node, logs) -> logs.preservedLogs()
                 .forEach(name -> findings.add("has forked, and " + node + " preserves the other branch as " + name)));
@@ -58,6 +58,11 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings, Lis
             return new Diagnosis(store, false, findings, omissions);
         }
         describeLog(earlier, summary, client.getStatus(store)).ifPresent(findings::add);
+        if (findings.isEmpty()
+                && earlier.archivedPosition() < summary.minArchivedPosition()
+                && client.probeHistoryLoss(store, summary.minArchivedPosition())) {
+            findings.add("cannot upload its history, because the hubs have lost what precedes its log");
+        }
         return new Diagnosis(store, true, findings, omissions);
     }
 
@@ -76,28 +81,6 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings, Lis
     /** Returns whether the store will upload the rest of its log by itself, so that its operations keep their positions. */
     static boolean canUpload(SalvageStatus hubs, LogSummary log) {
         return !isBehind(hubs, log) && hubs.archivedPosition() >= log.minArchivedPosition();
-    }
-
-    /** Compares only the ends and the sizes of the histories. A hub that lags is no finding. */
-    private static boolean haveDifferentBranches(List<SalvageStatus> hubs) {
-        return hubs.stream()
-                .anyMatch(hub -> hubs.stream()
-                        .anyMatch(other -> lacksLastOperation(hub, other) || hasOtherOperationCount(hub, other)));
-    }
-
-    /** A hub that has fetched the rest of another branch from its peer ends with the same operation as that peer. */
-    private static boolean hasOtherOperationCount(SalvageStatus hub, SalvageStatus other) {
-        return hub.lastOperationPosition() == other.lastOperationPosition()
-                && hub.prunedPosition() == other.prunedPosition()
-                && hub.operationCount() != other.operationCount();
-    }
-
-    /** A {@code hub} without a last operation may have pruned it. */
-    private static boolean lacksLastOperation(SalvageStatus hub, SalvageStatus other) {
-        return hub.lastOperationPosition() > 0
-                && hub.lastOperationPosition() <= other.lastOperationPosition()
-                && other.lastOperationPosition() <= hub.archivedPosition()
-                && hub.lastOperationTimeMs() != other.lastOperationTimeMs();
     }
 
     private static Optional<String> describeLog(SalvageStatus earlier, LogSummary log, SalvageStatus later) {

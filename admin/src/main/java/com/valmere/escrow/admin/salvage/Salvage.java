@@ -36,7 +36,6 @@ public final class Salvage {
     private record SalvagedStore(int store, List<String> logIds) {}
 
     private static final String CURRENT_LOG_NAME = "its log";
-    private static final String MERGE_QUERY = "?resync=merge";
 
     private final NodeAccess access;
     private final SalvageClient client;
@@ -53,6 +52,13 @@ public final class Salvage {
     /** Changes nothing. */
     public List<Diagnosis> diagnoseStores(Collection<Integer> stores) {
         return access.mapAll(stores, store -> Diagnosis.diagnoseStore(client, store));
+    }
+
+    /** Returns those of {@code stores} of which the hubs have archived different branches. Changes nothing. */
+    public List<Integer> selectForkedStores(Collection<Integer> stores) {
+        return access.mapAll(stores, store -> Optional.of(store).filter(client::probeArchiveFork)).stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /**
@@ -93,6 +99,7 @@ public final class Salvage {
             if (client.findStatus(store).isEmpty()) {
                 client.openStore(store);
             }
+            client.rebuildStore(store, SalvageClient.MERGE_QUERY);
             salvageLogs(store, listStoppedLogs(store, stoppedLogs));
         });
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
@@ -153,6 +160,8 @@ public final class Salvage {
     }
 
     private List<String> salvageRunningStore(int store, List<StoppedLog> stoppedLogs) {
+        // The seed of an interrupted salvage may restart the store after its fence.
+        waitForStore(store, "stop recording", _ -> fenceStore(store) && client.tryCloseHistory(store));
         Map<String, PageReader> readerByName = new LinkedHashMap<>();
         readerByName.put(
                 CURRENT_LOG_NAME,
@@ -176,9 +185,8 @@ public final class Salvage {
         return readerByName;
     }
 
-    /** Returns the ids of the logs. The first merge ends the history, and the second adds the salvaged operations. */
+    /** Returns the ids of the logs. A merge must have closed the history. The second one adds the salvaged operations. */
     private List<String> salvageLogs(int store, Map<String, PageReader> readerByName) {
-        client.rebuildStore(store, MERGE_QUERY);
         SalvageStatus status = client.getStatus(store);
         List<String> logIds = new ArrayList<>();
         readerByName.forEach((name, reader) -> {
@@ -188,7 +196,7 @@ public final class Salvage {
                 throw new CommandException("cannot read " + name + ": " + e.getMessage(), e);
             }
         });
-        client.rebuildStore(store, MERGE_QUERY);
+        client.rebuildStore(store, SalvageClient.MERGE_QUERY);
         return logIds;
     }
 

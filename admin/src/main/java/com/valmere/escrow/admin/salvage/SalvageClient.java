@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ import tools.jackson.databind.JsonNode;
  * {@link CommandException}.
  */
 record SalvageClient(NodeAccess access, Duration timeout) {
+    static final String MERGE_QUERY = "?resync=merge";
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
@@ -53,16 +56,21 @@ record SalvageClient(NodeAccess access, Duration timeout) {
         return findStatus(store).orElseThrow(() -> new CommandException("the ledger has no store " + store + "."));
     }
 
-    /** Returns the status by each hub's own archive, without the hubs that do not answer one request. */
-    List<SalvageStatus> probeHubStatuses(int store) {
-        return access
-                .mapAll(
-                        NodeId.ofHub(1, Keys.getHomeShard(store, access.getShardCount()))
-                                .getGroupMembers(),
-                        node -> probeNode(node, getStorePath(store, "/salvage"), SalvageStatus.class))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
+    /** Returns whether the hubs have archived different branches. Without all three hubs it is false, and the audit fails. */
+    boolean probeArchiveFork(int store) {
+        NodeId node = NodeId.ofHub(1, Keys.getHomeShard(store, access.getShardCount()));
+        return sendOnce(node, "GET", getStorePath(store, "/archive-fork"), null, REQUEST_TIMEOUT)
+                .body()
+                .path("is_forked")
+                .asBoolean(false);
+    }
+
+    /** Returns whether all three hubs answer, and none has archived {@code store} through {@code position}. */
+    boolean probeHistoryLoss(int store, long position) {
+        return NodeId.ofHub(1, Keys.getHomeShard(store, access.getShardCount())).getGroupMembers().stream()
+                .allMatch(node -> probeNode(node, getStorePath(store, "/salvage"), SalvageStatus.class)
+                        .filter(status -> status.archivedPosition() < position)
+                        .isPresent());
     }
 
     /** Returns the stores from which a shard has just heard. */
@@ -87,6 +95,19 @@ record SalvageClient(NodeAccess access, Duration timeout) {
     /** {@code query} is empty, or starts with a question mark. */
     RebuiltStore rebuildStore(int store, String query) {
         return callHubs("POST", getStorePath(store, "/rebuild" + query), null, RebuiltStore.class);
+    }
+
+    /** Runs the merge that closes the history, and returns false if the store is connected. */
+    boolean tryCloseHistory(int store) {
+        Predicate<NodeAccess.Response> isStoreConnected =
+                response -> response.body().path("code").asString("").equals("store_connected");
+        NodeAccess.Response response = sendUntilAnswered(
+                listHubNodes(), "POST", getStorePath(store, "/rebuild" + MERGE_QUERY), null, isStoreConnected);
+        if (isStoreConnected.test(response)) {
+            return false;
+        }
+        parseBody(response, RebuiltStore.class);
+        return true;
     }
 
     SalvagedPage salvagePage(int store, String page) {
@@ -163,15 +184,25 @@ record SalvageClient(NodeAccess access, Duration timeout) {
                 .map(response -> parseBody(response, type));
     }
 
-    /** A 409 is repeated too: it means that a session has not expired yet, or has changed during the step. */
     private NodeAccess.Response sendUntilAnswered(
             List<NodeId> nodes, String method, String target, @Nullable Object body) {
+        return sendUntilAnswered(nodes, method, target, body, _ -> false);
+    }
+
+    /** A 409 is repeated too, unless {@code isFinal}: a session has not expired yet, or has changed during the step. */
+    private NodeAccess.Response sendUntilAnswered(
+            List<NodeId> nodes,
+            String method,
+            String target,
+            @Nullable Object body,
+            Predicate<NodeAccess.Response> isFinal) {
         List<NodeId> rotation = new ArrayList<>(nodes);
         NodeAccess.Response[] response = new NodeAccess.Response[1];
         boolean isAnswered = waitUntil(() -> {
             response[0] = sendOnce(rotation.getFirst(), method, target, body, REQUEST_TIMEOUT);
             Collections.rotate(rotation, -1);
-            return !HttpResponse.isRetryable(response[0].status()) && response[0].status() != 409;
+            return isFinal.test(response[0])
+                    || (!HttpResponse.isRetryable(response[0].status()) && response[0].status() != 409);
         });
         if (!isAnswered) {
             throw new CommandException(method + " " + target + " did not succeed within " + timeout.toSeconds() + " s: "

@@ -135,6 +135,7 @@ final class AuditCoordinator {
                                 .flatMap(shard -> shard.getUnbookedStoresList().stream())
                                 .distinct()
                                 .toList(),
+                        List.of(),
                         listSliceDigests(shards)));
     }
 

@@ -12,6 +12,7 @@ import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,42 @@ public final class AuditEndpoint {
 
     private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
         return Futures.awaitAll(IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
-                .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs, options)));
+                        .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs, options)))
+                .thenCompose(hubs -> hubs.stream().allMatch(hub -> hub.error() == null)
+                        ? addForkedStores(hubs)
+                        : CompletableFuture.completedFuture(hubs));
+    }
+
+    /** The sums do not show two branches with equal effects, or a difference that a booked gap has absorbed. */
+    private CompletableFuture<List<HubAudit>> addForkedStores(List<HubAudit> hubs) {
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount()).mapToObj(this::listForkedStores))
+                .thenApply(storesByShard ->
+                        storesByShard.stream().flatMap(List::stream).sorted().toList())
+                .thenApply(stores ->
+                        hubs.stream().map(hub -> hub.withForkedStores(stores)).toList())
+                .exceptionally(failure -> hubs.stream()
+                        .map(hub -> hub.hub() == context.id().replica()
+                                ? HubAudit.ofError(
+                                        hub.hub(),
+                                        "cannot compare the hubs' archives: " + Futures.describeFailure(failure))
+                                : hub)
+                        .toList());
+    }
+
+    /** Compares one store at a time, which leaves the nodes' other background threads free. */
+    private CompletableFuture<List<Integer>> listForkedStores(int shard) {
+        return client.getPositions(NodeId.ofHub(context.id().replica(), shard)).thenCompose(positionByStore -> {
+            List<Integer> forkedStores = new ArrayList<>();
+            CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+            for (int store : positionByStore.keySet()) {
+                result = result.thenCompose(_ -> client.detectFork(store)).thenAccept(isForked -> {
+                    if (isForked) {
+                        forkedStores.add(store);
+                    }
+                });
+            }
+            return result.thenApply(_ -> forkedStores);
+        });
     }
 
     /** Starts {@code job} unless {@code id} is known, and waits a limited time for its result. */

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.audit;
 
 import com.valmere.escrow.protocol.SliceDigest;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingGiftCardCount cards that were not compared, because their issue is not archived yet
  * @param differences the first few of {@code differenceCount}
  * @param unbookedStores rebuilt stores whose lost operations may explain differences
+ * @param forkedStores the stores whose history differs between the hubs; each counts in {@code differenceCount}
  * @param slices what each store should hold; a session with a directive in flight is omitted
  */
 public record HubAudit(
@@ -24,7 +26,12 @@ public record HubAudit(
         long differenceCount,
         List<Difference> differences,
         List<Integer> unbookedStores,
+        List<Integer> forkedStores,
         List<SliceDigest> slices) {
+    /** The response of release 0.1.0 has no {@code forkedStores}. */
+    public HubAudit {
+        forkedStores = Objects.requireNonNullElse(forkedStores, List.of());
+    }
 
     /**
      * @param kind "item", "account" or "gift_card"
@@ -40,6 +47,14 @@ public record HubAudit(
             long historyValue) {}
 
     public HubAudit withoutSlices() {
+        return copyWith(differenceCount, forkedStores, List.of());
+    }
+
+    HubAudit withForkedStores(List<Integer> stores) {
+        return copyWith(differenceCount + stores.size(), stores, slices);
+    }
+
+    private HubAudit copyWith(long newDifferenceCount, List<Integer> newForkedStores, List<SliceDigest> newSlices) {
         return new HubAudit(
                 hub,
                 error,
@@ -48,13 +63,14 @@ public record HubAudit(
                 accountCount,
                 giftCardCount,
                 pendingGiftCardCount,
-                differenceCount,
+                newDifferenceCount,
                 differences,
                 unbookedStores,
-                List.of());
+                newForkedStores,
+                newSlices);
     }
 
     static HubAudit ofError(int hub, String error) {
-        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
     }
 }

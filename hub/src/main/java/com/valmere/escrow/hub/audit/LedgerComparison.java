@@ -76,7 +76,7 @@ final class LedgerComparison {
     private static boolean hasLostOperations(StoreRebuild rebuild) {
         return rebuild.getReportedPosition() > rebuild.getSeed().getArchivedPosition()
                 || rebuild.getHasOtherBranch()
-                || rebuild.getCorrectedPosition() > 0;
+                || rebuild.getChangesGaps();
     }
 
     private void addBookedSums(HistorySums sums) {

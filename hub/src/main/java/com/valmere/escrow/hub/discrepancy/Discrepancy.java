@@ -167,9 +167,10 @@ sealed interface Discrepancy {
         /** A store that kept its disks has a gap only if the shard has merged events that no surviving log holds. */
         private static boolean hasGap(StoreRebuild rebuild) {
             return rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
-                    || (rebuild.getHasOtherBranch() && rebuild.getCorrectedPosition() == 0)
-                    || rebuild.getReportedPosition()
-                            > Math.max(rebuild.getSeed().getArchivedPosition(), rebuild.getCorrectedPosition());
+                    || (!rebuild.getIsGapFilled()
+                            && (rebuild.getHasOtherBranch()
+                                    || rebuild.getReportedPosition()
+                                            > rebuild.getSeed().getArchivedPosition()));
         }
 
         private static HistoryGap of(StoreRebuild rebuild, boolean isBooked) {

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,13 +60,20 @@ public final class ReversalScanner {
     /** Empty while a handshake is due. */
     private List<Finder> finders = List.of();
 
+    /** The archive's revision at the start of the last handshake. */
+    private long connectedRevision;
+
     public ReversalScanner(
-            NodeContext context, ArchiveStorage storage, HistoryClient client, MergedHistoryBarrier barrier) {
+            NodeContext context,
+            ArchiveStorage storage,
+            HistoryClient client,
+            MergedHistoryBarrier barrier,
+            LongSupplier revision) {
         this.barrier = barrier;
         this.context = context;
         this.storage = storage;
         this.client = client;
-        this.handshake = new ScanHandshake(context, storage, client);
+        this.handshake = new ScanHandshake(context, storage, client, revision);
     }
 
     public void start() {
@@ -86,7 +94,9 @@ public final class ReversalScanner {
 
     /** Returns whether some of the archive is left to scan. */
     private CompletableFuture<Boolean> runRound() {
-        if (finders.isEmpty()) {
+        if (finders.isEmpty() || connectedRevision != handshake.revision().getAsLong()) {
+            finders = List.of();
+            connectedRevision = handshake.revision().getAsLong();
             return handshake.connectFinders().thenApply(connected -> {
                 finders = connected;
                 cursorByStore = Map.of();
@@ -101,6 +111,7 @@ public final class ReversalScanner {
                     store,
                     cursor.toBuilder()
                             .setPrunedPosition(storage.getPrunedPosition(store))
+                            .setRevision(connectedRevision)
                             .build());
             histories.add(storage.getExtents(store, cursor.getPosition(), Long.MAX_VALUE));
         }

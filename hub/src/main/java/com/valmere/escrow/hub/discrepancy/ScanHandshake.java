@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  * in this node's archive, as after a refill or a restore, may hold reversals of a lost history, and must start over.
  * Confined to the event loop.
  */
-record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient client) {
+record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient client, LongSupplier revision) {
     static final long CALL_TIMEOUT_MS = 5_000;
 
     /** One incarnation of the finder of {@code shard}, and its cursors of this node's stores at the handshake. */
@@ -98,7 +99,9 @@ record ScanHandshake(NodeContext context, ArchiveStorage storage, HistoryClient 
     }
 
     private boolean isArchived(ScanCursor cursor, List<Extent> history) throws IOException {
-        if (history.isEmpty() || history.getLast().lastPosition() < cursor.getPosition()) {
+        if (cursor.getRevision() != revision.getAsLong()
+                || history.isEmpty()
+                || history.getLast().lastPosition() < cursor.getPosition()) {
             return cursor.getPosition() == 0;
         }
         long timeMs = 0;

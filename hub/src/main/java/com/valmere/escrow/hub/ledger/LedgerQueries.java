@@ -80,6 +80,8 @@ final class LedgerQueries {
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries));
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
+            case LIST_MERGE_RECORDS ->
+                result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
             case GET_BRANCHES ->
                 shard.rebuilds
                         .findBranches(query.getGetBranches())

@@ -31,6 +31,7 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.ShardQuota;
 import com.valmere.escrow.hub.ledger.session.StoreQuotas;
+import com.valmere.escrow.hub.ledger.settlement.MergedHistories;
 import com.valmere.escrow.hub.ledger.settlement.Rebuilds;
 import com.valmere.escrow.hub.ledger.settlement.ReportMerger;
 import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
@@ -70,6 +71,7 @@ final class Shard {
     final Accounts accounts;
     final ReportMerger reportMerger;
     final Divergences divergences;
+    final MergedHistories mergedHistories;
     final Rebuilds rebuilds;
 
     private final DemandTokens demandTokens = new DemandTokens();
@@ -131,7 +133,8 @@ final class Shard {
                 workCounts);
         blockedSales = new BlockedSales(sessions, catalog, records);
         divergences = new Divergences(sessions, clock);
-        rebuilds = new Rebuilds(sessions, divergences, reportMerger, clock);
+        mergedHistories = new MergedHistories(records.file);
+        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, clock);
     }
 
     CommandResult apply(long index, LedgerCommand command) {
@@ -164,9 +167,10 @@ final class Shard {
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
-            case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore(), settings.isVersion1());
+            case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
             case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings.isVersion1());
             case STAGE_SALVAGE -> rebuilds.stageSalvage(command.getStageSalvage());
+            case APPEND_MERGE_RECORDS -> rebuilds.appendMergeRecords(command.getAppendMergeRecords());
             case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems(), command.getFencingToken());

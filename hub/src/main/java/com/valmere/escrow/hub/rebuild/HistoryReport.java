@@ -36,8 +36,19 @@ final class HistoryReport {
         this.isOwnKey = key -> Keys.getShard(key, shardCount) == shard;
     }
 
+    /** Adds the operation {@code countChange} times, or removes it if that is negative. */
+    void applyEffects(RecordedOperation recorded, int countChange) {
+        for (int remainingCount = Math.abs(countChange); remainingCount > 0; remainingCount--) {
+            if (countChange > 0) {
+                addEffects(recorded);
+            } else {
+                removeEffects(recorded);
+            }
+        }
+    }
+
     /** Adds the operation's sums, and the account or card that it created, which a restored ledger lacks. */
-    void addEffects(RecordedOperation recorded) {
+    private void addEffects(RecordedOperation recorded) {
         addedSums.addOperation(recorded, isOwnKey);
         addStockChanges(recorded, 1);
         // The net sums have the found units as a credit, and already count them as sold.
@@ -60,7 +71,7 @@ final class HistoryReport {
     }
 
     /** Undoes the sums of an operation that the shard has merged. */
-    void removeEffects(RecordedOperation recorded) {
+    private void removeEffects(RecordedOperation recorded) {
         removedSums.addOperation(recorded, isOwnKey);
         addStockChanges(recorded, -1);
     }

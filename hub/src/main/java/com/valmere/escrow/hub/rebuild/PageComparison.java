@@ -9,10 +9,14 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.BlockHeader;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +31,9 @@ final class PageComparison {
     private final List<RecordedOperation> archivedInRange = new ArrayList<>();
     private final Map<Identity, List<TillRequest>> archivedByIdentity = new HashMap<>();
     private final List<RecordedOperation> missingOperations = new ArrayList<>();
+    private final LongSet archivedFingerprints = new LongOpenHashSet();
+    private final List<RecordedOperation> supersededOperations = new ArrayList<>();
+    private final Set<TillRequest> missingRequests = new HashSet<>();
     private final List<BlockHeader> prunedHeaders = new ArrayList<>();
     private final List<Identity> prunedIdentities = new ArrayList<>();
 
@@ -51,6 +58,11 @@ final class PageComparison {
     /** Returns the page's operations that the history lacks, in order. */
     List<RecordedOperation> getMissingOperations() {
         return missingOperations;
+    }
+
+    /** Returns the page's operations whose requests the history has with other effects. {@link VoidMatcher} handles voids. */
+    List<RecordedOperation> getSupersededOperations() {
+        return supersededOperations;
     }
 
     /** Returns the history's operations at the page's positions. */
@@ -83,6 +95,7 @@ final class PageComparison {
             archivedByIdentity
                     .computeIfAbsent(archived.request().identity(), _ -> new ArrayList<>())
                     .add(archived.request());
+            archivedFingerprints.add(OperationFingerprints.computeFingerprint(archived));
         }
     }
 
@@ -108,13 +121,17 @@ final class PageComparison {
         TillRequest request = recorded.request();
         if (archivedByIdentity.getOrDefault(request.identity(), List.of()).stream()
                 .anyMatch(archived -> isSameRequest(archived, request))) {
+            if (!(request.operation() instanceof Operation.VoidSale)
+                    && !archivedFingerprints.contains(OperationFingerprints.computeFingerprint(recorded))) {
+                supersededOperations.add(recorded);
+            }
             return;
         }
         if (prunedHeaders.stream()
                 .anyMatch(pruned -> recorded.position() <= pruned.getLastPosition()
                         && Block.mayContain(pruned, recorded.request().identity()))) {
             prunedIdentities.add(request.identity());
-        } else {
+        } else if (missingRequests.add(request)) {
             missingOperations.add(recorded);
         }
     }

@@ -1,11 +1,12 @@
 package com.valmere.escrow.hub.rebuild;
 
-import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -20,8 +21,13 @@ import com.valmere.escrow.runtime.http.Problem;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,33 +38,44 @@ import org.jspecify.annotations.Nullable;
  * nothing missing. A crash at any point therefore only needs the page again. Confined to the event loop.
  */
 record PageSalvager(
-        NodeContext context, StoreSessions sessions, ArchiveStorage storage, HistoryClient client, SkuCache skus) {
+        NodeContext context, StoreSessions sessions, ArchiveStorage storage, ArchiveComparer comparer, SkuCache skus) {
+    /** @param recordsByShard in shard order, as is {@code commands} */
     private record Plan(
-            List<StageSalvage> commands, @Nullable Block block, SalvagedPage result) {}
+            List<List<MergeRecord>> recordsByShard,
+            List<StageSalvage> commands,
+            @Nullable Block block,
+            SalvagedPage result) {}
+
+    private interface Planner {
+        Plan createPlan(ArchivedHistory history) throws IOException;
+    }
 
     CompletableFuture<SalvagedPage> salvagePage(int store, LogPage page) {
-        return sessions.readBranches(store)
-                .thenCompose(shards -> {
-                    requireMerged(store, shards);
-                    return requireSameItems(page)
-                            .thenCompose(_ -> requireSoleWriter(store))
-                            .thenCompose(_ -> {
-                                List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
-                                return context.loop()
-                                        .runInBackground(
-                                                () -> createPlan(DecodedPage.decodePage(page), shards, extents));
-                            });
-                })
-                .thenCompose(this::executePlan);
+        long pagePosition = DecodedPage.parseBlock(page).getLastPosition();
+        return readMergedBranches(store)
+                .thenCompose(shards -> requireSameItems(page)
+                        .thenCompose(_ ->
+                                runPlan(shards, history -> createPlan(DecodedPage.decodePage(page), shards, history))))
+                // A hub that has joined two branches has the log's last operation, and may still lack earlier ones.
+                .thenCompose(result -> result.completeThrough() == pagePosition
+                        ? CompletableFuture.completedFuture(result)
+                        : comparer.detectFork(store)
+                                .thenApply(isForked -> isForked ? result.withCompleteThrough(pagePosition) : result));
+    }
+
+    /** Salvages one hub's operations at the conflicting positions of {@code range}, as if the history had none there. */
+    CompletableFuture<SalvagedPage> salvageBranch(DecodedPage page, ForkedRange range) {
+        return readMergedBranches(page.header().getStore())
+                .thenCompose(shards ->
+                        runPlan(shards, history -> createPlan(page, shards, range.excludeConflicts(history))));
     }
 
     /** Appends operations that no log holds, and so no shard has merged. */
     CompletableFuture<Void> appendOperations(int store, long cursor, List<RecordedOperation> operations) {
         return requireSoleWriter(store)
-                .thenCompose(_ -> {
-                    List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
-                    return context.loop().runInBackground(() -> encodeBlock(store, extents, cursor, operations));
-                })
+                .thenApply(_ -> storage.getPosition(store))
+                .thenCompose(position ->
+                        context.loop().runInBackground(() -> encodeBlock(store, position, cursor, operations)))
                 .thenCompose(storage::append);
     }
 
@@ -68,6 +85,13 @@ record PageSalvager(
                 .allMatch(shard -> shard.getUnusedRebuild().getSeed().getTarget() == StoreSeed.Target.TARGET_NONE
                         && shard.getSession().getCursor()
                                 == shards.getFirst().getSession().getCursor());
+    }
+
+    private CompletableFuture<List<MergedBranches>> readMergedBranches(int store) {
+        return sessions.readBranches(store).thenApply(shards -> {
+            requireMerged(store, shards);
+            return shards;
+        });
     }
 
     private static void requireMerged(int store, List<MergedBranches> shards) {
@@ -97,105 +121,128 @@ record PageSalvager(
     private CompletableFuture<Void> requireSoleWriter(int store) {
         HistoryRequest request =
                 HistoryRequest.newBuilder().setGetClosedPosition(store).build();
-        return Futures.awaitAll(context.id().getGroupMembers().stream()
-                        .map(node -> client.callHub(node.replica(), node.group(), request)))
-                .thenAccept(responses -> {
-                    if (responses.stream()
-                            .anyMatch(response -> response.getClosedPosition() > storage.getPosition(store))) {
-                        throw new UnavailableException(
-                                context.id() + " is still fetching the history of store " + store);
-                    }
-                });
+        return comparer.callAllHubs(request).thenAccept(responses -> {
+            if (responses.stream().anyMatch(response -> response.getClosedPosition() > storage.getPosition(store))) {
+                throw new UnavailableException(context.id() + " is still fetching the history of store " + store);
+            }
+        });
     }
 
-    private Plan createPlan(DecodedPage page, List<MergedBranches> shards, List<Extent> extents) throws IOException {
+    private Plan createPlan(DecodedPage page, List<MergedBranches> shards, ArchivedHistory history) throws IOException {
+        List<Extent> extents = history.extents();
         PageComparison comparison = new PageComparison(page, storage, extents);
         List<RecordedOperation> missing =
                 new PendingLineScanner().dropNeedlessResolutions(comparison.getMissingOperations(), storage, extents);
-        int store = page.header().getStore();
+        Optional<MergeRecord> superseded = createSupersededRecord(page, comparison, missing);
         long cursor = shards.getFirst().getSession().getCursor();
+        List<List<MergeRecord>> recordsByShard = new ArrayList<>();
         List<StageSalvage> commands = new ArrayList<>();
-        long settledPosition = Long.MAX_VALUE;
-        for (int shard = 1; shard <= shards.size(); shard++) {
-            MergedRange range = MergedRange.of(shards.get(shard - 1), page);
-            settledPosition = Math.min(settledPosition, range.getSettledPosition());
-            HistoryReport report = new HistoryReport(shards.get(shard - 1), shard, shards.size());
-            StageSalvage.Builder command = StageSalvage.newBuilder();
-            long lostPosition = findLostPosition(range, extents);
-            range.addCorrection(report, comparison, lostPosition).ifPresent(command::setCorrection);
-            if (lostPosition > 0) {
-                range.removeLostHistory(
-                                report,
-                                comparison,
-                                lostPosition,
-                                OperationFingerprints.collectSalvaged(shards.get(shard - 1)))
-                        .ifPresent(command::setLostHistory);
+        List<PageEvidence> allEvidence = new ArrayList<>();
+        for (MergedBranches shard : shards) {
+            List<MergeRecord> records = new ArrayList<>(superseded.stream().toList());
+            for (PageEvidence evidence : listEvidence(page, comparison, shard)) {
+                evidence.createRecord(history).ifPresent(records::add);
+                allEvidence.add(evidence);
             }
+            recordsByShard.add(records);
+            HistoryReport report = new HistoryReport(shard, recordsByShard.size(), shards.size());
             missing.forEach(report::addIfCharge);
-            command.setReport(report.buildReport(cursor, cursor));
+            StageSalvage.Builder command = StageSalvage.newBuilder().setReport(report.buildReport(cursor, cursor));
             if (page.source().hasDivergence()) {
                 command.setDivergence(page.source().getDivergence());
             }
-            if (command.hasCorrection()
-                    || command.hasLostHistory()
-                    || command.hasDivergence()
-                    || command.getReport().getSupplierChargesCount() > 0) {
-                commands.add(command.build());
-            }
+            commands.add(command.build());
         }
         return new Plan(
+                recordsByShard,
                 commands,
                 missing.isEmpty()
                         ? null
-                        : encodeBlock(store, extents, cursor, VoidMatcher.matchVoids(missing, storage, extents)),
+                        : encodeBlock(
+                                page.header().getStore(),
+                                history.getPosition(),
+                                cursor,
+                                VoidMatcher.matchVoids(missing, storage, extents)),
                 new SalvagedPage(
                         missing.size(),
                         comparison.countReusedIdentities(),
                         comparison.getPrunedIdentities(),
-                        settledPosition > page.header().getLastPosition() && hasOperationAt(settledPosition, extents)
-                                ? settledPosition
-                                : page.header().getLastPosition()));
+                        findCompletePosition(page, allEvidence, history)));
     }
 
-    /** Returns the position of the rebuild's last archived operation if the archive now lacks it, or 0. Blocking. */
-    private long findLostPosition(MergedRange range, List<Extent> extents) throws IOException {
-        long position = range.rebuild().getLastOperation().getPosition();
-        return hasOperationAt(position, extents) ? 0 : position;
+    private static List<PageEvidence> listEvidence(DecodedPage page, PageComparison comparison, MergedBranches shard) {
+        return MergedRanges.listRanges(shard).stream()
+                .filter(range -> page.isFromEventLog()
+                        && Generations.isSameGeneration(
+                                range.getLastPosition(), page.header().getLastPosition()))
+                .map(range -> new PageEvidence(range, page, comparison))
+                .toList();
     }
 
-    /** Restored hubs may have a ledger that remembers more history than their archive holds. Blocking. */
-    private boolean hasOperationAt(long position, List<Extent> extents) throws IOException {
-        for (Extent extent : extents) {
-            if (extent.afterPosition() < position && position <= extent.lastPosition()) {
-                if (storage.readHeader(extent).getIsPruned()) {
-                    return true;
-                }
-                RecordedOperation operation =
-                        storage.openExtent(extent, position - 1).readNext();
-                return operation != null && operation.position() == position;
+    /** Skips the pages that the history already has, so that an intact log costs one. */
+    private static long findCompletePosition(DecodedPage page, List<PageEvidence> allEvidence, ArchivedHistory history)
+            throws IOException {
+        long position = page.header().getLastPosition();
+        if (allEvidence.stream().noneMatch(PageEvidence::needsEveryPage)) {
+            for (PageEvidence evidence : allEvidence) {
+                position = Math.max(position, evidence.findSharedPosition(history));
             }
         }
-        return false;
+        return position;
     }
 
-    private static Block encodeBlock(int store, List<Extent> extents, long cursor, List<RecordedOperation> operations) {
-        long archivedPosition = extents.isEmpty() ? 0 : extents.getLast().lastPosition();
+    /** Lists the page's operations that will not be in the history in this form, because a shard may have merged them. */
+    private static Optional<MergeRecord> createSupersededRecord(
+            DecodedPage page, PageComparison comparison, List<RecordedOperation> salvaged) {
+        Set<RecordedOperation> superseded = new TreeSet<>(Comparator.comparingLong(RecordedOperation::position));
+        superseded.addAll(comparison.getSupersededOperations());
+        superseded.addAll(comparison.getMissingOperations());
+        salvaged.forEach(superseded::remove);
+        if (superseded.isEmpty()) {
+            return Optional.empty();
+        }
+        BlockEncoder encoder =
+                new BlockEncoder(page.header().getStore(), page.header().getAfterPosition());
+        superseded.forEach(encoder::add);
+        return Optional.of(MergeRecord.newBuilder()
+                .setSupersededBlock(encoder.finish(encoder.getLastPosition()).getBytes())
+                .build());
+    }
+
+    private static Block encodeBlock(
+            int store, long archivedPosition, long cursor, List<RecordedOperation> operations) {
         BlockEncoder encoder = new BlockEncoder(store, archivedPosition);
-        long position = Math.max(cursor, archivedPosition);
+        long position = Math.max(Generations.getSalvageStart(cursor), archivedPosition);
         for (RecordedOperation recorded : operations) {
             encoder.add(recorded.withPosition(++position));
         }
         return encoder.finish(position);
     }
 
-    private CompletableFuture<SalvagedPage> executePlan(Plan plan) {
-        return Futures.awaitAll(plan.commands().stream()
-                        .map(command -> sessions.submitCommand(
-                                command.getReport().getShard(),
-                                LedgerCommand.newBuilder().setStageSalvage(command))))
-                .thenCompose(_ -> plan.block() == null
-                        ? CompletableFuture.<Void>completedFuture(null)
-                        : storage.append(plan.block()))
-                .thenApply(_ -> plan.result());
+    private CompletableFuture<SalvagedPage> runPlan(List<MergedBranches> shards, Planner planner) {
+        int store = shards.getFirst().getSession().getStore();
+        return requireSoleWriter(store)
+                .thenApply(_ -> new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE)))
+                .thenCompose(history -> context.loop().runInBackground(() -> planner.createPlan(history)))
+                .thenCompose(plan -> Futures.awaitAll(IntStream.range(0, shards.size())
+                                .mapToObj(index -> submitShardPart(
+                                        shards.get(index),
+                                        plan.recordsByShard().get(index),
+                                        plan.commands().get(index))))
+                        .thenCompose(_ -> plan.block() == null
+                                ? CompletableFuture.<Void>completedFuture(null)
+                                : storage.append(plan.block()))
+                        .thenApply(_ -> plan.result()));
+    }
+
+    private CompletableFuture<Void> submitShardPart(
+            MergedBranches branches, List<MergeRecord> records, StageSalvage command) {
+        int shard = command.getReport().getShard();
+        CompletableFuture<Void> result =
+                sessions.appendRecords(shard, branches, records.isEmpty() ? List.of() : List.of(records));
+        return command.hasDivergence() || command.getReport().getSupplierChargesCount() > 0
+                ? result.thenCompose(_ ->
+                        sessions.submitCommand(shard, LedgerCommand.newBuilder().setStageSalvage(command)))
+                : result;
     }
 }

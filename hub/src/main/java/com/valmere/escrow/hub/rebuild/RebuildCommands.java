@@ -2,10 +2,13 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
-import com.valmere.escrow.hub.ledger.settlement.SalvagedFingerprints;
+import com.valmere.escrow.hub.archive.storage.HistoryDigests;
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.HistoryDigest;
+import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.RebuildStore;
-import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -13,8 +16,8 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.StoreSeed;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -23,52 +26,42 @@ import java.util.stream.IntStream;
 /** Derives each shard's {@link RebuildStore} command from a store's archived history. Blocking; used once. */
 final class RebuildCommands {
     private final List<MergedBranches> shards;
-    private final StoreSeed seed;
-    private final long[] mergedPositions;
-
-    /** No store has used the positions after this one, and some shard has not merged them. */
-    private final long salvagedAfterPosition;
-
-    private long previousPosition;
-
-    private final List<HistoryReport> reports;
+    private final ArchivedHistory history;
+    private final HistoryDigests digests;
+    private final List<HistoryReport> reports = new ArrayList<>();
+    private final List<ShardReconciler> reconcilers = new ArrayList<>();
+    private final long[] reconciledPositions;
     private final CountReplay counts = new CountReplay();
     private final BitSet otherBranchIndexes = new BitSet();
-    private final List<LongSet> mergedFingerprints;
-    private final List<RebuildStore.Builder> commands;
+    private long previousPosition;
 
-    /** {@code shards} are in shard order. {@code seed} lacks its tills. */
-    RebuildCommands(List<MergedBranches> shards, StoreSeed seed) {
+    /** {@code shards} and {@code recordsByShard} are in shard order. */
+    RebuildCommands(
+            List<MergedBranches> shards,
+            List<List<MergeRecord>> recordsByShard,
+            ArchivedHistory history,
+            HistoryDigests digests)
+            throws IOException {
         this.shards = shards;
-        this.seed = seed;
-        this.mergedPositions =
-                shards.stream().mapToLong(RebuildCommands::getMergedPosition).toArray();
-
-        this.salvagedAfterPosition = shards.stream()
-                .filter(MergedBranches::hasUnusedRebuild)
-                .mapToLong(shard -> shard.getSession().getCursor())
-                .reduce(Long.MAX_VALUE, Math::min);
-        this.mergedFingerprints =
-                shards.stream().map(OperationFingerprints::collectSalvaged).toList();
-        this.commands = shards.stream().map(_ -> RebuildStore.newBuilder()).toList();
-        this.reports = IntStream.rangeClosed(1, shards.size())
-                .mapToObj(shard -> new HistoryReport(shards.get(shard - 1), shard, shards.size()))
-                .toList();
+        this.history = history;
+        this.digests = digests;
+        this.reconciledPositions = new long[shards.size()];
+        for (int index = 0; index < shards.size(); index++) {
+            reports.add(new HistoryReport(shards.get(index), index + 1, shards.size()));
+            reconcilers.add(new ShardReconciler(
+                    shards.get(index), recordsByShard.get(index), history, digests, reports.getLast(), counts));
+            reconciledPositions[index] = reconcilers.getLast().findReconciledPosition();
+        }
     }
 
-    /** An earlier rebuild has moved the cursor past history that was still in transfer. */
-    private static long getMergedPosition(MergedBranches shard) {
-        StoreRebuild earlier = shard.getUnusedRebuild();
-        return shard.hasUnusedRebuild()
-                ? Math.max(earlier.getReportedPosition(), earlier.getSeed().getArchivedPosition())
-                : shard.getSession().getCursor();
-    }
-
-    /** Returns the commands in shard order. */
-    List<RebuildStore.Builder> readHistory(ArchiveStorage storage, List<Extent> extents) throws IOException {
+    /** Returns the results in shard order. {@code seed} lacks its tills. */
+    List<ShardReconciler.Result> readHistory(StoreSeed seed) throws IOException {
+        ArchiveStorage storage = history.storage();
+        List<Extent> extents = history.extents();
         for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
+        reconcilers.forEach(ShardReconciler::removeSupersededOperations);
         List<Line> stock = counts.computeStock(storage, extents);
         reports.forEach(report -> report.addCount(stock));
         StoreSeed.Builder fullSeed = seed.toBuilder()
@@ -77,12 +70,24 @@ final class RebuildCommands {
         if (seed.getTarget() != StoreSeed.Target.TARGET_NONE) {
             fullSeed.addAllVoidedIdentities(UnmatchedVoids.findVoidedIdentities(storage, extents));
         }
+        int store = shards.getFirst().getSession().getStore();
+        HistoryDigest wholeRange = HistoryDigest.newBuilder()
+                .setStore(store)
+                .setLastPosition(history.getPosition())
+                .build();
+        MergedHistory mergedHistory = MergedHistory.newBuilder()
+                .setStore(store)
+                .setDigest(digests.computeDigest(wholeRange, extents))
+                .setLastOperation(history.findLastOperation(0, history.getPosition()))
+                .build();
         return IntStream.range(0, shards.size())
-                .mapToObj(index -> commands.get(index)
-                        .setSeed(fullSeed)
-                        .setHasOtherBranch(otherBranchIndexes.get(index))
-                        .setFinalReport(reports.get(index)
-                                .buildReport(shards.get(index).getSession().getCursor(), seed.getPosition())))
+                .mapToObj(index -> reconcilers
+                        .get(index)
+                        .finishRebuild(
+                                RebuildStore.newBuilder()
+                                        .setSeed(fullSeed)
+                                        .setHasOtherBranch(otherBranchIndexes.get(index)),
+                                mergedHistory))
                 .toList();
     }
 
@@ -91,7 +96,7 @@ final class RebuildCommands {
      * before it records such an operation, so nothing in an earlier extent is unreported.
      */
     private int findFirstUnreportedIndex(ArchiveStorage storage, List<Extent> extents) throws IOException {
-        long minCursor = Arrays.stream(mergedPositions).min().orElseThrow();
+        long minCursor = Arrays.stream(reconciledPositions).min().orElseThrow();
         for (int index = extents.size() - 1; index > 0; index--) {
             if (extents.get(index).afterPosition() >= minCursor) {
                 continue;
@@ -107,41 +112,22 @@ final class RebuildCommands {
     }
 
     private void addOperation(RecordedOperation recorded) {
-        if (recorded.position() > salvagedAfterPosition) {
-            counts.addSalvaged(recorded);
-        }
         for (int index = 0; index < reports.size(); index++) {
-            if (recorded.position() > mergedPositions[index]) {
-                addUnlessMerged(index, recorded);
+            if (recorded.position() > reconciledPositions[index]) {
+                reconcilers.get(index).reconcileOperation(recorded);
             }
             compareWithCursor(index, recorded);
             // A charge that was queued may have been waiting ever since.
-            if (recorded.mode() != Mode.CONNECTED || recorded.position() >= mergedPositions[index]) {
+            boolean mayBeQueued = recorded.mode() != Mode.CONNECTED
+                    || recorded.position() == shards.get(index).getSession().getCursor();
+            if (mayBeQueued && !Generations.isSalvagePosition(recorded.position())) {
                 reports.get(index).addIfCharge(recorded);
             }
         }
         previousPosition = recorded.position();
     }
 
-    /** An archive that was restored from an older backup than the shard's gets earlier salvaged operations again. */
-    private void addUnlessMerged(int index, RecordedOperation recorded) {
-        if (recorded.position() > salvagedAfterPosition && !shards.get(index).getIsVersion1()) {
-            long fingerprint = OperationFingerprints.computeFingerprint(recorded);
-            RebuildStore.Builder command = commands.get(index);
-            if (mergedFingerprints.get(index).contains(fingerprint)) {
-                command.setHasRegainedOperations(true);
-                return;
-            }
-            if (command.getSalvagedFingerprintsCount() < SalvagedFingerprints.MAX_COUNT) {
-                command.addSalvagedFingerprints(fingerprint);
-            }
-        }
-        reports.get(index).addEffects(recorded);
-    }
-
-    /**
-     * Compares only the two operations next to the cursor, so that an earlier jump of the store's clock has no effect.
-     */
+    /** Compares only the two operations next to the cursor, so that an earlier jump of the store's clock has no effect. */
     private void compareWithCursor(int index, RecordedOperation recorded) {
         EventStamp cursor = shards.get(index).getCursorEvent();
         if (cursor.getRecordedAtMs() == 0 || previousPosition >= cursor.getPosition()) {

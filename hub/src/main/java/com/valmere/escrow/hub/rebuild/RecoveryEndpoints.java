@@ -16,6 +16,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -37,6 +38,7 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                 List.of("resync", "salvaged_logs"),
                 this::rebuildStore);
         routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
+        routes.add("GET", "/v1/stores/{store}/archive-fork", Routes.Access.READ, this::detectFork);
         routes.add("POST", "/v1/stores/{store}/salvage", Routes.Access.ADMIN, this::salvagePage);
     }
 
@@ -63,6 +65,11 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                         Keys.getHomeShard(store, shardCount),
                         HistoryRequest.newBuilder().setGetSalvageStatus(store).build())
                 .thenApply(response -> RenderedResponses.toHttp(response.getRendered()));
+    }
+
+    private CompletableFuture<HttpResponse> detectFork(HttpRequest request) {
+        return client.detectFork(QueryParameters.getStore(request))
+                .thenApply(isForked -> HttpResponse.ofJson(200, Map.of("is_forked", isForked)));
     }
 
     private CompletableFuture<HttpResponse> salvagePage(HttpRequest request) {

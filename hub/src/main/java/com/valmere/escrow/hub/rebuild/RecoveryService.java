@@ -4,15 +4,17 @@ import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.HistoryDigests;
+import com.valmere.escrow.hub.archive.storage.OperationDeleter;
 import com.valmere.escrow.hub.archive.transfer.Downloader;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.HistoryDigest;
 import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.OperationPositions;
 import com.valmere.escrow.hub.wire.RenderedResponse;
-import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.StoreSeed;
-import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -20,7 +22,6 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -28,12 +29,13 @@ import java.util.function.IntFunction;
 public final class RecoveryService {
     private record Step(HistoryRequest request, CompletableFuture<RenderedResponse> response) {}
 
-    private final EventLoop loop;
     private final ArchiveStorage storage;
     private final Downloader downloader;
     private final StoreSessions sessions;
     private final StoreRebuilder rebuilder;
     private final PageSalvager salvager;
+    private final ArchiveComparer comparer;
+    private final OperationDeleter deleter;
     private final RecoveryEndpoints endpoints;
     private final Int2ObjectOpenHashMap<Step> runningStepByStore = new Int2ObjectOpenHashMap<>();
 
@@ -41,17 +43,27 @@ public final class RecoveryService {
             NodeContext context,
             LedgerClient ledger,
             ArchiveStorage storage,
+            OperationDeleter deleter,
             Downloader downloader,
             HistoryClient client,
             SkuCache skus) {
-        this.loop = context.loop();
+
         this.storage = storage;
         this.downloader = downloader;
         this.sessions = new StoreSessions(ledger, context.shardCount());
 
-        this.salvager = new PageSalvager(context, sessions, storage, client, skus);
+        this.deleter = deleter;
+        HistoryDigests digests = new HistoryDigests(storage);
+        this.comparer = new ArchiveComparer(context, storage, digests, client);
+        this.salvager = new PageSalvager(context, sessions, storage, comparer, skus);
         this.rebuilder = new StoreRebuilder(
-                context, sessions, storage, client, new PendingLineBooker(context, ledger, storage, salvager));
+                context,
+                sessions,
+                storage,
+                client,
+                digests,
+                new ForkRepairer(context, storage, downloader, comparer, sessions, salvager),
+                new PendingLineBooker(context, ledger, storage, salvager));
         this.endpoints = new RecoveryEndpoints(client, context.shardCount());
     }
 
@@ -60,12 +72,24 @@ public final class RecoveryService {
     }
 
     public CompletableFuture<RenderedResponse> getStatus(int store) {
-        List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
-        CompletableFuture<HistoryEnd> endFuture = storage.readHistoryEnd(store);
-        CompletableFuture<HistorySize> sizeFuture = loop.runInBackground(() -> HistorySize.readSize(storage, extents));
-        return renderResult(sessions.readBranches(store)
-                .thenCompose(shards ->
-                        endFuture.thenCombine(sizeFuture, (end, size) -> SalvageStatus.of(shards, end, size))));
+        return renderResult(sessions.readBranches(store).thenCombine(storage.readHistoryEnd(store), SalvageStatus::of));
+    }
+
+    public CompletableFuture<HistoryDigest> computeDigest(HistoryDigest range) {
+        return comparer.computeDigest(range);
+    }
+
+    /** Returns whether the hubs have archived different branches. A node of release 0.1.0 cannot be compared. */
+    public CompletableFuture<Boolean> detectFork(int store) {
+        return comparer.detectFork(store)
+                .exceptionallyCompose(failure -> sessions.readBranches(store)
+                        .thenCompose(shards -> shards.stream().anyMatch(MergedBranches::getIsVersion1)
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    public CompletableFuture<Void> deleteOperations(OperationPositions request) {
+        return getClosedPosition(request.getStore()).thenCompose(_ -> deleter.deleteOperations(request));
     }
 
     public CompletableFuture<RenderedResponse> rebuildStore(HistoryRequest request) {

@@ -1,8 +1,8 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.HistoryEnd;
 import java.util.List;
@@ -13,7 +13,6 @@ import java.util.TreeSet;
  * What the hubs have of one store's log, as the API returns it.
  *
  * @param lastOperationPosition the position of the last archived operation, or 0
- * @param operationCount how many archived operations follow {@code prunedPosition}
  * @param sessions in shard order
  * @param stampPositions the positions at which a log's events tell which branch it is on
  */
@@ -21,8 +20,7 @@ public record SalvageStatus(
         long archivedPosition,
         long lastOperationPosition,
         long lastOperationTimeMs,
-        long prunedPosition,
-        long operationCount,
+
         List<ShardSession> sessions,
         List<Long> stampPositions) {
     /** {@code cursorFingerprint} is 0 if the shard does not know its event at {@code cursor}. */
@@ -45,23 +43,22 @@ public record SalvageStatus(
         }
     }
 
-    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end, HistorySize size) {
+    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end) {
         EventStamp lastOperation = end.getLastOperation();
         Set<Long> positions = new TreeSet<>(List.of(lastOperation.getPosition()));
         for (MergedBranches shard : shards) {
             positions.add(shard.getCursorEvent().getPosition());
-            for (StoreRebuild rebuild : shard.getRebuildsList()) {
-                positions.add(rebuild.getReportedPosition());
-                positions.add(rebuild.getSeed().getArchivedPosition());
-                positions.add(rebuild.getLastOperation().getPosition());
+            for (MergedRange range : MergedRanges.listRanges(shard)) {
+                positions.addAll(List.of(
+                        range.getLastPosition(),
+                        range.getArchivedPosition(),
+                        range.getLastOperation().getPosition()));
             }
         }
         return new SalvageStatus(
                 end.getPosition(),
                 lastOperation.getPosition(),
                 lastOperation.getRecordedAtMs(),
-                size.prunedPosition(),
-                size.operationCount(),
                 shards.stream().map(ShardSession::of).toList(),
                 List.copyOf(positions));
     }

@@ -16,6 +16,10 @@ public record SalvagedPage(
         long salvagedCount, long reusedIdentityCount, List<Identity> prunedIdentities, long completeThrough) {
     public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), 0);
 
+    SalvagedPage withCompleteThrough(long position) {
+        return new SalvagedPage(salvagedCount, reusedIdentityCount, prunedIdentities, position);
+    }
+
     /** Returns the total of this page and a later one. */
     public SalvagedPage addPage(SalvagedPage later) {
         return new SalvagedPage(

@@ -2,12 +2,11 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.archive.storage.HistoryDigests;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.protocol.wire.HistoryEnd;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.Futures;
@@ -16,6 +15,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Ends a store's generation: every shard merges the rest of its archived history, and gets the seed from which the store
@@ -26,16 +26,27 @@ record StoreRebuilder(
         StoreSessions sessions,
         ArchiveStorage storage,
         HistoryClient client,
+        HistoryDigests digests,
+        ForkRepairer forks,
         PendingLineBooker pendingLines) {
 
     /** @param partialSeed has the target and the salvaged logs */
     CompletableFuture<RebuiltStore> rebuildStore(int store, StoreSeed partialSeed) {
         return sessions.readBranches(store).thenCompose(shards -> {
             shards.forEach(shard -> requirePartitioned(shard.getSession()));
-            return bookLinesIfRetired(store, shards)
-                    .thenCompose(_ -> readAgreedEnd(store))
-                    .thenCompose(end -> rebuildFrom(store, shards, end, partialSeed));
+            return repairForksIfClosed(store, shards)
+                    .thenCompose(_ -> bookLinesIfRetired(store, shards))
+                    .thenCompose(_ -> readAgreedPosition(store))
+                    .thenCompose(archivedPosition -> sessions.readBranches(store)
+                            .thenCompose(current -> rebuildFrom(store, current, archivedPosition, partialSeed)));
         });
+    }
+
+    private CompletableFuture<Void> repairForksIfClosed(int store, List<MergedBranches> shards) {
+        return PageSalvager.isMerged(shards) && shards.stream().noneMatch(MergedBranches::getIsVersion1)
+                ? readAgreedPosition(store)
+                        .thenCompose(archivedPosition -> forks.repairRange(store, 0, archivedPosition))
+                : CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<Void> bookLinesIfRetired(int store, List<MergedBranches> shards) {
@@ -55,38 +66,45 @@ record StoreRebuilder(
     }
 
     /** Needs all three hubs: one that is down may hold operations that the others lack. */
-    private CompletableFuture<HistoryEnd> readAgreedEnd(int store) {
+    private CompletableFuture<Long> readAgreedPosition(int store) {
         return Futures.awaitAll(context.id().getGroupMembers().stream()
                         .map(node -> client.getPositions(node).thenApply(positions -> positions.get(store))))
-                .thenCombine(storage.readHistoryEnd(store), (positions, end) -> {
-                    if (positions.stream().anyMatch(position -> position != end.getPosition())) {
+                .thenApply(positions -> {
+                    if (positions.stream().anyMatch(position -> position != storage.getPosition(store))) {
                         throw new UnavailableException(
                                 "the hubs have archived store " + store + " through different positions: " + positions);
                     }
-                    return end;
+                    return storage.getPosition(store);
                 });
     }
 
     private CompletableFuture<RebuiltStore> rebuildFrom(
-            int store, List<MergedBranches> shards, HistoryEnd end, StoreSeed partialSeed) {
+            int store, List<MergedBranches> shards, long archivedPosition, StoreSeed partialSeed) {
         long mergedPosition = shards.stream()
                 .mapToLong(shard -> shard.getSession().getCursor())
-                .reduce(end.getPosition(), Math::max);
+                .reduce(archivedPosition, Math::max);
         long epoch = shards.stream()
                 .mapToLong(shard -> shard.getSession().getEpoch())
                 .reduce(0, Math::max);
         StoreSeed seed = Generations.createNextSeed(mergedPosition, epoch)
                 .mergeFrom(partialSeed)
-                .setArchivedPosition(end.getPosition())
+                .setArchivedPosition(archivedPosition)
                 .build();
-        List<Extent> extents = storage.getExtents(store, 0, end.getPosition());
-        return context.loop()
-                .runInBackground(() -> new RebuildCommands(shards, seed).readHistory(storage, extents))
-                .thenCompose(commands -> Futures.awaitAll(commands.stream()
-                        .map(command -> sessions.submitCommand(
-                                command.getFinalReport().getShard(),
-                                LedgerCommand.newBuilder()
-                                        .setRebuildStore(command.setLastOperation(end.getLastOperation()))))))
-                .thenApply(_ -> new RebuiltStore(store, end.getPosition(), mergedPosition, seed.getPosition()));
+        ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, archivedPosition));
+        return Futures.awaitAll(IntStream.range(0, shards.size())
+                        .mapToObj(index -> sessions.readRecords(index + 1, shards.get(index))))
+                .thenCompose(records -> context.loop()
+                        .runInBackground(
+                                () -> new RebuildCommands(shards, records, history, digests).readHistory(seed)))
+                .thenCompose(results -> Futures.awaitAll(IntStream.range(0, shards.size())
+                        .mapToObj(index -> submitResult(index + 1, shards.get(index), results.get(index)))))
+                .thenApply(_ -> new RebuiltStore(store, archivedPosition, mergedPosition, seed.getPosition()));
+    }
+
+    private CompletableFuture<Void> submitResult(int shard, MergedBranches branches, ShardReconciler.Result result) {
+        return sessions.appendRecords(
+                        shard, branches, result.parts().stream().map(List::of).toList())
+                .thenCompose(_ ->
+                        sessions.submitCommand(shard, LedgerCommand.newBuilder().setRebuildStore(result.command())));
     }
 }

@@ -1,12 +1,18 @@
 package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.MergeRecord;
+import com.valmere.escrow.hub.wire.MergeRecordQuery;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Problem;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -29,6 +35,46 @@ record StoreSessions(LedgerClient ledger, int shardCount) {
             if (result.getStatus() != CommandResult.Status.STATUS_OK) {
                 throw new Problem(409, "conflict", result.getDetail());
             }
+        });
+    }
+
+    /** Returns the records that {@code branches} counts. */
+    CompletableFuture<List<MergeRecord>> readRecords(int shard, MergedBranches branches) {
+        return readRemainingRecords(shard, branches.getMergedHistory(), new ArrayList<>());
+    }
+
+    /** Submits one command for each batch. The first fails if the shard has gained records since {@code branches}. */
+    CompletableFuture<Void> appendRecords(int shard, MergedBranches branches, List<List<MergeRecord>> batches) {
+        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+        int index = branches.getMergedHistory().getRecordCount();
+        for (List<MergeRecord> batch : batches) {
+            AppendMergeRecords.Builder command = AppendMergeRecords.newBuilder()
+                    .setStore(branches.getSession().getStore())
+                    .setFirstIndex(index)
+                    .addAllRecords(batch);
+            result = result.thenCompose(
+                    _ -> submitCommand(shard, LedgerCommand.newBuilder().setAppendMergeRecords(command)));
+            index += batch.size();
+        }
+        return result;
+    }
+
+    private CompletableFuture<List<MergeRecord>> readRemainingRecords(
+            int shard, MergedHistory history, List<MergeRecord> records) {
+        if (records.size() >= history.getRecordCount()) {
+            return CompletableFuture.completedFuture(records.subList(0, history.getRecordCount()));
+        }
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListMergeRecords(MergeRecordQuery.newBuilder()
+                        .setStore(history.getStore())
+                        .setFirstIndex(records.size()))
+                .build();
+        return ledger.query(shard, query, false).thenCompose(result -> {
+            if (!records.addAll(result.getMergeRecordsList())) {
+                throw new UnavailableException("shard " + shard + " lost merge records of store " + history.getStore()
+                        + " during the rebuild");
+            }
+            return readRemainingRecords(shard, history, records);
         });
     }
 }

@@ -62,9 +62,6 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         runAudit("?book_gaps=1");
         assertThat(runAudit("").findValuesAsString("difference_count")).anyMatch(count -> !count.equals("0"));
 
-        STORE_NODES.forEach(node -> simulator.getHost(node).crash());
-        deleteArchives(listFirstHubNodes());
-        STORE_NODES.forEach(cluster::startNode);
         salvageStore();
         assertRecovered(11);
     }
@@ -135,12 +132,12 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void hubThatJoinedTwoBranchesIsAFindingUntilItIsRefilled() throws IOException {
+    void hubThatJoinedTwoBranchesIsAFindingUntilItIsSalvaged() throws IOException {
         joinBranchesAtFirstHub().heal();
         simulator.runFor(SETTLE_TIME_MS);
         assertThat(listFindings()).containsExactly("store 1 has different branches in the hubs' archives");
 
-        deleteArchives(listFirstHubNodes());
+        salvageStore();
 
         assertRecovered(11);
     }
@@ -159,7 +156,7 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void backupsFromBothSidesOfARestoreAndSalvageAreAFindingUntilTheOlderHubIsRefilled() throws IOException {
+    void backupsFromBothSidesOfARestoreAndSalvageAreAFindingUntilTheResync() throws IOException {
         Map<NodeId, SimulatedDisk> initialBackups = createBackups(listHubNodes());
         client.await(createSale(1));
         simulator.runFor(UPLOAD_TIME_MS);
@@ -172,12 +169,11 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         mixedBackups.putAll(createBackups(listOtherHubNodes()));
         restoreBackups(listHubNodes(), mixedBackups);
         simulator.runFor(SETTLE_TIME_MS);
-        salvage.restartStores(STORES, List.of());
         assertThat(listFindings()).containsExactly("store 1 has different branches in the hubs' archives");
         runAudit("?book_gaps=1");
-        assertThat(runAudit("").findValuesAsString("difference_count")).anyMatch(count -> !count.equals("0"));
+        assertThat(runAudit("").findValuesAsString("difference_count")).doesNotContain("0");
 
-        deleteArchives(listFirstHubNodes());
+        salvage.restartStores(STORES, List.of());
 
         assertRecovered(1);
     }

@@ -47,6 +47,7 @@ public final class BlockEncoder {
     private final Object2IntOpenHashMap<String> indexByTill = new Object2IntOpenHashMap<>();
     private final LongArrayList lastSequenceByTillIndex = new LongArrayList();
     private long lastPosition;
+    private long digest;
 
     private int version = FormatVersion.V1;
 
@@ -101,6 +102,7 @@ public final class BlockEncoder {
         getWriter(Column.POSITION_DELTA).add(recorded.position() - lastPosition);
         getWriter(Column.TIME_DELTA).addSigned(recorded.recordedAtMs() - header.getLastTimeMs());
         lastPosition = recorded.position();
+        digest += OperationFingerprints.computeDigestTerm(recorded);
         header.setLastTimeMs(recorded.recordedAtMs()).setOperationCount(header.getOperationCount() + 1);
 
         TillRequest request = recorded.request();
@@ -142,7 +144,9 @@ public final class BlockEncoder {
             throw new UncheckedIOException("writing to memory failed", e);
         }
         return Block.assemble(
-                version, header.setLastPosition(blockLastPosition).setIsFull(isFull()), body.toByteString());
+                version,
+                header.setLastPosition(blockLastPosition).setIsFull(isFull()).setDigest(digest),
+                body.toByteString());
     }
 
     private void addIdentity(Identity identity) {

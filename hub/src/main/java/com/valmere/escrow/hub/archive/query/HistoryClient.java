@@ -30,6 +30,9 @@ public final class HistoryClient {
     /** Covers a ledger query and the reader's wait for the archive. */
     private static final long READ_TIMEOUT_MS = 8_000;
 
+    /** Covers the two rounds of digests that a lagging hub causes. */
+    private static final long FORK_TIMEOUT_MS = 2 * READ_TIMEOUT_MS;
+
     private static final long POSITIONS_TIMEOUT_MS = 1_000;
 
     /** Long enough for a suspected node of this hub to respond if it has recovered. */
@@ -85,6 +88,14 @@ public final class HistoryClient {
             }
             return positionByStore;
         });
+    }
+
+    /** Returns whether the hubs have archived different branches of the history of {@code store}. Needs all three. */
+    public CompletableFuture<Boolean> detectFork(int store) {
+        HistoryRequest request =
+                HistoryRequest.newBuilder().setDetectFork(store).build();
+        return callThisHub(Keys.getHomeShard(store, context.shardCount()), request, FORK_TIMEOUT_MS)
+                .thenApply(HistoryResponse::getIsForked);
     }
 
     /** Polls {@code node} until the step is done. Fails with the step's error, or when the node does not answer. */

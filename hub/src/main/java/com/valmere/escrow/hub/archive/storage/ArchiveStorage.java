@@ -49,6 +49,10 @@ public final class ArchiveStorage {
         T readFile(int store, long afterPosition) throws IOException;
     }
 
+    interface FileRewriter {
+        List<Block> rewriteFiles(List<Extent> files) throws IOException;
+    }
+
     private final EventLoop loop;
     private final BlockFiles files;
     private final Journal journal;
@@ -165,6 +169,16 @@ public final class ArchiveStorage {
                 .submit(() -> hasExtent(file)
                         ? writeMergedFiles(history, file.afterPosition(), file.lastPosition(), blocks)
                         : CompletableFuture.completedFuture(null));
+    }
+
+    /** Replaces each file that overlaps {@code (afterPosition, lastPosition]} with a block of the same positions. */
+    CompletableFuture<Void> rewriteFiles(int store, long afterPosition, long lastPosition, FileRewriter rewriter) {
+        StoreHistory history = getHistory(store);
+        return compactTail(history)
+                .thenCompose(_ -> history.getFileWrites().submit(() -> {
+                    List<Extent> oldFiles = getExtents(store, afterPosition, lastPosition);
+                    return writeFiles(history, () -> rewriter.rewriteFiles(oldFiles));
+                }));
     }
 
     private boolean hasExtent(Extent extent) {

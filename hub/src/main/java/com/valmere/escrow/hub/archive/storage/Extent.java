@@ -12,4 +12,10 @@ public record Extent(
         int store,
         long afterPosition,
         long lastPosition,
-        @Nullable Block tailBlock) {}
+        @Nullable Block tailBlock) {
+    /** Returns the part within {@code (minAfterPosition, maxLastPosition]}, which must overlap this extent. */
+    public Extent clipToRange(long minAfterPosition, long maxLastPosition) {
+        return new Extent(
+                store, Math.max(afterPosition, minAfterPosition), Math.min(lastPosition, maxLastPosition), tailBlock);
+    }
+}

@@ -79,7 +79,7 @@ public final class Downloader {
     }
 
     /** Fetches one block without storing it. */
-    CompletableFuture<Block> fetchBlock(Source source, int store, long afterPosition) {
+    public CompletableFuture<Block> fetchBlock(Source source, int store, long afterPosition) {
         BlockTransfer transfer = createTransfer(source.node(), store, afterPosition);
         transfer.start(estimateSizeBytes(source, afterPosition));
         return transfer.getBlock();

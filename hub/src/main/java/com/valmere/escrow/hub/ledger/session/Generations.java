@@ -29,6 +29,20 @@ public final class Generations {
         return position % POSITIONS_PER_GENERATION == 0;
     }
 
+    /** Returns the position that the salvaged operations of the generation at {@code startPosition} follow. */
+    public static long getSalvageStart(long startPosition) {
+        return startPosition + POSITIONS_PER_GENERATION / 2;
+    }
+
+    /** Returns whether {@code position} is in the second half of its generation, which no store reaches. */
+    public static boolean isSalvagePosition(long position) {
+        return position > getSalvageStart(getGenerationStart(position));
+    }
+
+    public static long getGenerationStart(long position) {
+        return getGeneration(position) * POSITIONS_PER_GENERATION;
+    }
+
     public static boolean isSameGeneration(long position, long otherPosition) {
         return getGeneration(position) == getGeneration(otherPosition);
     }

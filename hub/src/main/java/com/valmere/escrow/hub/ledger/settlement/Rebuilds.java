@@ -6,15 +6,14 @@ import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
+import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
-import com.valmere.escrow.hub.wire.Correction;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.StoreRebuild;
-import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreSeed;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -34,40 +33,53 @@ public final class Rebuilds {
 
     private final Sessions sessions;
     private final Divergences divergences;
+    private final MergedHistories mergedHistories;
     private final ReportMerger reportMerger;
     private final LedgerClock clock;
     private final Int2IntOpenHashMap lastIndexByStore = new Int2IntOpenHashMap();
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
-    public Rebuilds(Sessions sessions, Divergences divergences, ReportMerger reportMerger, LedgerClock clock) {
-
+    public Rebuilds(
+            Sessions sessions,
+            Divergences divergences,
+            MergedHistories mergedHistories,
+            ReportMerger reportMerger,
+            LedgerClock clock) {
         this.sessions = sessions;
+        this.mergedHistories = mergedHistories;
         this.divergences = divergences;
         this.reportMerger = reportMerger;
         this.clock = clock;
     }
 
-    /** The image includes the divergences, which a rebuild resolves. */
+    /** The image includes the divergences and the merged histories. */
     public RebuildsImage getImage() {
-        return image.toBuilder().addAllDivergences(divergences.getRecords()).build();
+        return image.toBuilder()
+                .addAllDivergences(divergences.getRecords())
+                .addAllMergedHistories(mergedHistories.getHistories())
+                .build();
     }
 
     /** Returns the image without its large parts. */
     public RebuildsImage createSummary() {
-        RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums();
-        summary.getRebuildsBuilderList().forEach(rebuild -> clearSeedLists(rebuild.clearSalvagedFingerprints()));
+        RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums().clearMergedHistories();
+        summary.getRebuildsBuilderList().forEach(Rebuilds::clearSeedLists);
         return summary.build();
     }
 
     public void restore(RebuildsImage restoredImage) {
-        image = restoredImage.toBuilder().clearDivergences().build();
+        image = restoredImage.toBuilder()
+                .clearDivergences()
+                .clearMergedHistories()
+                .build();
+        restoredImage.getMergedHistoriesList().forEach(mergedHistories::putHistory);
         divergences.restore(restoredImage.getDivergencesList());
         for (int index = 0; index < image.getRebuildsCount(); index++) {
             lastIndexByStore.put(image.getRebuilds(index).getStore(), index);
         }
     }
 
-    public CommandResult.Builder rebuildStore(RebuildStore command, boolean isVersion1) {
+    public CommandResult.Builder rebuildStore(RebuildStore command) {
         Report report = command.getFinalReport();
         StoreSeed seed = command.getSeed();
         Session session = sessions.find(report.getStore());
@@ -78,19 +90,17 @@ public final class Rebuilds {
                 || isAwaitingRetirement(session)
                 || report.getStartPosition() != session.getCursor()
                 || report.getEndPosition() != seed.getPosition()
-                || seed.getEpoch() <= session.getEpoch()) {
+                || seed.getEpoch() <= session.getEpoch()
+                || !hasRecordCount(report.getStore(), command.getMergedHistory().getRecordCount())) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
-        EventStamp reportedEvent = session.getCursorEvent();
         Optional<String> defect = reportMerger.mergeFinalReport(session, report, seed.getEpoch());
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
         RebuildsImage.Builder builder = image.toBuilder();
-        if (unusedIndex >= 0
-                && seed.getArchivedPosition() < report.getStartPosition()
-                && (isVersion1 || !hasLostHistory(unusedIndex, seed))) {
+        if (unusedIndex >= 0 && seed.getArchivedPosition() < report.getStartPosition()) {
             // A repeated command: the gap is still the same one.
             builder.getRebuildsBuilder(unusedIndex).setSeed(seed);
         } else {
@@ -99,43 +109,46 @@ public final class Rebuilds {
                     .setStore(report.getStore())
                     .setSeed(seed)
                     .setReportedPosition(report.getStartPosition())
+                    .setHasOtherBranch(command.getHasOtherBranch())
                     .setRecordedAtMs(clock.getWallTimeMs());
         }
-        if (command.hasLastOperation()) {
-            StoreRebuild.Builder rebuild = builder.getRebuildsBuilder(lastIndexByStore.get(report.getStore()))
-                    .setLastOperation(command.getLastOperation());
-            if (reportedEvent.getPosition() == rebuild.getReportedPosition()) {
-                rebuild.setReportedEvent(reportedEvent).setHasOtherBranch(command.getHasOtherBranch());
-            }
+        if (command.hasMergedHistory()) {
+            mergedHistories.putHistory(command.getMergedHistory());
+            mergedHistories.appendRecords(report.getStore(), command.getRecordsList());
+            updateGaps(builder, command);
         }
-        builder.getRebuildsBuilder(lastIndexByStore.get(report.getStore()))
-                .addAllSalvagedFingerprints(command.getSalvagedFingerprintsList());
-        SalvagedFingerprints.evictOldest(builder);
-        reopenCorrectedGaps(builder, report.getStore(), command.getHasRegainedOperations());
         image = builder.build();
         return Results.ofOk();
     }
 
-    /**
-     * If true, the record of the rebuild at {@code index} must be kept: nothing else says how far it merged the
-     * history.
-     */
-    private boolean hasLostHistory(int index, StoreSeed seed) {
-        return seed.getArchivedPosition() < image.getRebuilds(index).getSeed().getArchivedPosition();
-    }
-
-    /** A booked gap's sums include what a correction has just removed from the balances, or what the history has regained, so it must be booked again. */
-    private static void reopenCorrectedGaps(RebuildsImage.Builder builder, int store, boolean hasRegainedOperations) {
+    private void updateGaps(RebuildsImage.Builder builder, RebuildStore command) {
+        int store = command.getFinalReport().getStore();
         for (int index = 0; index < builder.getRebuildsCount(); index++) {
-            if (builder.getRebuilds(index).getStore() == store
-                    && (hasRegainedOperations || builder.getRebuilds(index).getHasStagedCorrection())) {
-                builder.getRebuildsBuilder(index).clearHasStagedCorrection();
-                builder.setBookedCount(Math.min(builder.getBookedCount(), index));
+            StoreRebuild rebuild = builder.getRebuilds(index);
+            if (rebuild.getStore() == store
+                    && command.getFilledGapPositionsList().contains(rebuild.getReportedPosition())) {
+                builder.getRebuildsBuilder(index).setIsGapFilled(true);
             }
+        }
+        if (command.getChangesGaps()) {
+            builder.getRebuildsBuilder(lastIndexByStore.get(store)).setChangesGaps(true);
+            builder.setBookedCount(Math.min(builder.getBookedCount(), lastIndexByStore.get(store)));
         }
     }
 
-    /** Only stages the report, so that no grant sees a correction without the operations that follow it. */
+    public CommandResult.Builder appendMergeRecords(AppendMergeRecords command) {
+        if (sessions.find(command.getStore()) == null || !hasRecordCount(command.getStore(), command.getFirstIndex())) {
+            return Results.ofConflict(
+                    "the merge records of store " + command.getStore() + " changed during the salvage");
+        }
+        mergedHistories.appendRecords(command.getStore(), command.getRecordsList());
+        return Results.ofOk();
+    }
+
+    private boolean hasRecordCount(int store, int expectedCount) {
+        return mergedHistories.getHistory(store).getRecordCount() == expectedCount;
+    }
+
     public CommandResult.Builder stageSalvage(StageSalvage command) {
         Report report = command.getReport();
         Session session = sessions.find(report.getStore());
@@ -149,55 +162,11 @@ public final class Rebuilds {
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
-        if ((command.hasCorrection() || command.hasLostHistory()) && !recordCorrections(command)) {
-            return Results.ofConflict("the range after position "
-                    + getAnyCorrection(command).getAfterPosition() + " is already corrected");
-        }
-        report.getIntentsList().forEach(intent -> reportMerger.accounts().replayIntent(intent, session));
         session.stageReport(report);
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }
         return Results.ofOk();
-    }
-
-    private boolean recordCorrections(StageSalvage command) {
-        for (int index = 0; index < image.getRebuildsCount(); index++) {
-            StoreRebuild rebuild = image.getRebuilds(index);
-            if (acceptsCorrections(rebuild, command)) {
-                image = image.toBuilder()
-                        .setRebuilds(
-                                index,
-                                rebuild.toBuilder()
-                                        .setCorrectedPosition(Math.max(
-                                                rebuild.getCorrectedPosition(),
-                                                command.getCorrection().getLastPosition()))
-                                        .setRegainedPosition(Math.max(
-                                                rebuild.getRegainedPosition(),
-                                                command.getLostHistory().getLastPosition()))
-                                        .setHasStagedCorrection(true))
-                        .build();
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean acceptsCorrections(StoreRebuild rebuild, StageSalvage command) {
-        return rebuild.getStore() == command.getReport().getStore()
-                && Generations.isSameGeneration(
-                        rebuild.getReportedPosition(), getAnyCorrection(command).getLastPosition())
-                && (!command.hasCorrection()
-                        || rebuild.getCorrectedPosition()
-                                <= command.getCorrection().getAfterPosition())
-                && (!command.hasLostHistory()
-                        || rebuild.getRegainedPosition()
-                                <= command.getLostHistory().getAfterPosition());
-    }
-
-    /** Both ranges of a command are in one generation. */
-    private static Correction getAnyCorrection(StageSalvage command) {
-        return command.hasCorrection() ? command.getCorrection() : command.getLostHistory();
     }
 
     /** History of an ended generation would never be merged, and during a salvage a hub is the only writer. */
@@ -219,8 +188,10 @@ public final class Rebuilds {
 
     public Optional<MergedBranches.Builder> findBranches(int store) {
         return Optional.ofNullable(sessions.find(store)).map(session -> {
-            MergedBranches.Builder branches =
-                    MergedBranches.newBuilder().setSession(session.toView()).setCursorEvent(session.getCursorEvent());
+            MergedBranches.Builder branches = MergedBranches.newBuilder()
+                    .setSession(session.toView())
+                    .setCursorEvent(session.getCursorEvent())
+                    .setMergedHistory(mergedHistories.getHistory(store));
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)
                     .forEach(branches::addRebuilds);

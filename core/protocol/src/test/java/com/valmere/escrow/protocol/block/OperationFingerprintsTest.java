@@ -1,4 +1,4 @@
-package com.valmere.escrow.hub.rebuild;
+package com.valmere.escrow.protocol.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +15,7 @@ class OperationFingerprintsTest {
     private static final Identity IDENTITY = new Identity("t", 1);
     private static final Operation.Sale SALE =
             new Operation.Sale(List.of(new Line(3, 2, Line.NO_PRICE)), 0, 0, 0, null, false);
-    private static final long PERSISTED_SALE_FINGERPRINT = 72910254220225583L;
+    private static final long PERSISTED_SALE_FINGERPRINT = -8048778599662039507L;
 
     @Test
     void saleHasItsPersistedFingerprintAtEveryPositionAndTime() {

@@ -1,0 +1,98 @@
+package com.valmere.escrow.protocol.block;
+
+import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes the operations of one store. Block headers and the ledger persist the results, so a change is a change of format. */
+public final class OperationFingerprints {
+    private static final long QUANTITY_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
+    private static final long PRICE_MULTIPLIER = 0x165667B19E3779F9L;
+
+    private OperationFingerprints() {}
+
+    /** Identifies an operation by its request and its effects, which are equal at every position and time. Never 0. */
+    public static long computeFingerprint(RecordedOperation recorded) {
+        TillRequest request = recorded.request();
+        Fingerprint hash = addLines(addOperation(new Fingerprint(), request.operation()), recorded.foundLines());
+        // Which void undoes a sale depends on the order in which the logs are salvaged, so its own identity is omitted.
+        if (recorded.voidedSale() == null) {
+            addIdentity(hash, request.identity()).addText(request.reference()).addText(request.businessDate());
+        } else {
+            addOperation(hash, recorded.voidedSale());
+        }
+        return hash.getValue() | 1;
+    }
+
+    /** Returns the operation's term of {@code BlockHeader.digest}, which also covers its position and time. */
+    public static long computeDigestTerm(RecordedOperation recorded) {
+        return new Fingerprint()
+                .addLong(computeFingerprint(recorded))
+                .addLong(recorded.request().identity().sequence())
+                .addLong(recorded.position())
+                .addLong(recorded.recordedAtMs())
+                .getValue();
+    }
+
+    private static Fingerprint addOperation(Fingerprint hash, Operation operation) {
+        return switch (operation) {
+            case Operation.Sale sale ->
+                addGiftCard(addLines(hash.addText("sale"), sale.lines()), sale.giftCard())
+                        .addLong(sale.accountKey())
+                        .addLong(sale.earnPoints())
+                        .addLong(sale.redeemPoints())
+                        .addLong(sale.hasGoodsInHand() ? 1 : 0);
+            case Operation.VoidSale voidSale -> addIdentity(hash.addText("void"), voidSale.original());
+            case Operation.Return saleReturn -> addReturn(hash.addText("return"), saleReturn);
+            case Operation.Delivery delivery -> addDelivery(hash.addText("delivery"), delivery);
+            case Operation.WriteOff writeOff ->
+                addLines(hash.addText("write_off"), writeOff.lines()).addLong(writeOff.isTransfer() ? 1 : 0);
+            case Operation.Count count -> addLines(hash.addText("count"), count.lines());
+            case Operation.AccountSignup signup -> hash.addText("signup").addLong(signup.accountKey());
+            case Operation.GiftCardIssue issue -> addGiftCard(hash.addText("issue"), issue.giftCard());
+            case Operation.SupplierCharge charge ->
+                hash.addText("charge").addText(charge.supplier()).addLong(charge.amount());
+        };
+    }
+
+    private static Fingerprint addReturn(Fingerprint hash, Operation.Return saleReturn) {
+        Operation.OriginalSale original = saleReturn.original();
+        if (original != null) {
+            addIdentity(hash.addLong(original.store()), original.identity());
+        }
+        return addGiftCard(addLines(hash, saleReturn.lines()), saleReturn.giftCard())
+                .addLong(saleReturn.accountKey())
+                .addLong(saleReturn.reversePoints())
+                .addLong(saleReturn.restorePoints())
+                .addLong(saleReturn.restock() ? 1 : 0);
+    }
+
+    private static Fingerprint addDelivery(Fingerprint hash, Operation.Delivery delivery) {
+        addLines(hash, delivery.lines()).addText(delivery.reason().name());
+        delivery.pendingLines()
+                .forEach(line ->
+                        hash.addText(line.sku()).addLong(line.quantity()).addLong(line.unitPrice()));
+        return delivery.original() == null ? hash : addIdentity(hash, delivery.original());
+    }
+
+    /** Mixes once a line, because every encoder of a block pays for it. */
+    private static Fingerprint addLines(Fingerprint hash, List<Line> lines) {
+        for (Line line : lines) {
+            hash.addLong(line.itemKey() + line.quantity() * QUANTITY_MULTIPLIER + line.unitPrice() * PRICE_MULTIPLIER);
+        }
+        return hash.addLong(lines.size());
+    }
+
+    private static Fingerprint addGiftCard(Fingerprint hash, Operation.@Nullable GiftCardAmount giftCard) {
+        return giftCard == null ? hash : hash.addLong(giftCard.key()).addLong(giftCard.amount());
+    }
+
+    private static Fingerprint addIdentity(Fingerprint hash, Identity identity) {
+        return hash.addText(identity.till()).addLong(identity.sequence());
+    }
+}

@@ -1,0 +1,47 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
+import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.protocol.wire.BlockHeader;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import java.io.IOException;
+import java.util.List;
+
+/** A store's history at one moment. Blocking and thread-safe. */
+record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
+    long getPosition() {
+        return extents.isEmpty() ? 0 : extents.getLast().lastPosition();
+    }
+
+    /** Returns the parts of the extents within {@code (afterPosition, lastPosition]}. */
+    List<Extent> selectExtents(long afterPosition, long lastPosition) {
+        return extents.stream()
+                .filter(extent ->
+                        Math.max(extent.afterPosition(), afterPosition) < Math.min(extent.lastPosition(), lastPosition))
+                .map(extent -> extent.clipToRange(afterPosition, lastPosition))
+                .toList();
+    }
+
+    /** Returns the position and time of the last operation in {@code (afterPosition, lastPosition]}, or zeros. */
+    EventStamp findLastOperation(long afterPosition, long lastPosition) throws IOException {
+        EventStamp.Builder stamp = EventStamp.newBuilder();
+        for (Extent extent : selectExtents(afterPosition, lastPosition).reversed()) {
+            storage.openExtent(extent, 0)
+                    .forEachRemaining(recorded ->
+                            stamp.setPosition(recorded.position()).setRecordedAtMs(recorded.recordedAtMs()));
+            if (stamp.getPosition() > 0) {
+                break;
+            }
+        }
+        return stamp.build();
+    }
+
+    /** Returns whether an earlier result of {@link #findLastOperation} is neither in the history nor pruned. */
+    boolean hasLostOperation(EventStamp stamp) throws IOException {
+        long position = stamp.getPosition();
+        return position > 0
+                && storage.readHeaders(selectExtents(position - 1, position)).stream()
+                        .noneMatch(BlockHeader::getIsPruned)
+                && !findLastOperation(position - 1, position).equals(stamp);
+    }
+}

@@ -1,0 +1,61 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.MergeRecord;
+import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedOperations;
+import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.protocol.RecordedOperation;
+import java.util.List;
+
+/** Reads the {@link MergedRange}s of one shard. */
+final class MergedRanges {
+    private MergedRanges() {}
+
+    /** Version 1 kept no ranges, so they derive from its rebuilds until the next one. */
+    static List<MergedRange> listRanges(MergedBranches shard) {
+        return shard.getMergedHistory().hasDigest()
+                ? shard.getMergedHistory().getRangesList()
+                : shard.getRebuildsList().stream()
+                        .map(MergedRanges::convertRebuild)
+                        .filter(range -> range.getLastPosition() > range.getAfterPosition())
+                        .toList();
+    }
+
+    /** Returns whether an operation of unknown position was recorded during the gap of {@code range}. */
+    static boolean isRecordedInGap(MergedRange range, RecordedOperation recorded) {
+        return range.getArchivedPosition() < range.getLastPosition()
+                && recorded.recordedAtMs() >= range.getLastOperation().getRecordedAtMs()
+                && !isRecordedAfter(range, recorded.recordedAtMs());
+    }
+
+    /** A later branch shares a prefix with the shard's, and records the rest only after that one has ended. */
+    static boolean isRecordedAfter(MergedRange range, long recordedAtMs) {
+        return recordedAtMs > range.getLastEvent().getRecordedAtMs();
+    }
+
+    static boolean hasEndTime(MergedRange range) {
+        return range.getLastEvent().getRecordedAtMs() != 0;
+    }
+
+    /** Returns the assumption that the shard has merged {@code fingerprints} in the gap of {@code range}. */
+    static MergeRecord createGapRecord(MergedRange range, List<Long> fingerprints) {
+        return MergeRecord.newBuilder()
+                .setAssumedUnpositioned(MergedOperations.newBuilder()
+                        .setAfterPosition(range.getArchivedPosition())
+                        .setLastPosition(range.getLastPosition())
+                        .addAllFingerprints(fingerprints))
+                .build();
+    }
+
+    private static MergedRange convertRebuild(StoreRebuild rebuild) {
+        long afterPosition = Generations.getGenerationStart(rebuild.getReportedPosition());
+        long archivedPosition = Math.max(afterPosition, rebuild.getSeed().getArchivedPosition());
+        return MergedRange.newBuilder()
+                .setAfterPosition(afterPosition)
+                .setLastPosition(Math.max(rebuild.getReportedPosition(), archivedPosition))
+                .setArchivedPosition(archivedPosition)
+                .build();
+    }
+}

@@ -1,0 +1,145 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.wire.MergeRecord;
+import com.valmere.escrow.hub.wire.MergedOperations;
+import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * What one page of a surviving log shows about one range that a shard has merged. The ledger has only sums, so a log with
+ * the range's last event is the only proof of its operations. For any other log the recorded times decide.
+ */
+record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparison) {
+    /** Blocking. */
+    Optional<MergeRecord> createRecord(ArchivedHistory history) throws IOException {
+        long afterPosition = LongStream.of(range.getAfterPosition(), comparison.getPrunedPosition())
+                .reduce(page.header().getAfterPosition(), Math::max);
+        if (afterPosition >= getLastPosition()) {
+            return Optional.empty();
+        }
+        if (hasLastEvent()) {
+            return Optional.of(MergeRecord.newBuilder()
+                    .setProven(listDifferences(afterPosition, page.operations()))
+                    .build());
+        }
+        if (!MergedRanges.hasEndTime(range)) {
+            return Optional.empty();
+        }
+        // Where both have an operation of that time, the history's replaces the log's.
+        List<RecordedOperation> merged = Stream.concat(
+                        page.operations().stream(), comparison.getArchivedInRange().stream())
+                .filter(recorded -> !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()))
+                .toList();
+        return Optional.of(listDifferences(Math.max(afterPosition, findUncertainStart(history)), merged))
+                .filter(differences -> differences.getPositionsCount() > 0)
+                .map(differences ->
+                        MergeRecord.newBuilder().setAssumed(differences).build());
+    }
+
+    /** Returns a position through which the history is this log, or 0. Blocking. */
+    long findSharedPosition(ArchivedHistory history) throws IOException {
+        long position = range.getLastOperation().getPosition();
+        return position > page.header().getLastPosition()
+                        && hasLastOperation()
+                        && !history.hasLostOperation(range.getLastOperation())
+                ? position
+                : 0;
+    }
+
+    /** Returns whether the shard may have merged other operations than the history's, also where that is this log. */
+    boolean needsEveryPage() {
+        return range.getIsHistoryChanged()
+                || isHistoryLater()
+                || (findLastStamp().isPresent() && range.hasLastEvent() && !hasLastEvent());
+    }
+
+    /** Returns the position after which the recorded times are better evidence than the history. */
+    private long findUncertainStart(ArchivedHistory history) throws IOException {
+        if (history.hasLostOperation(range.getLastOperation())) {
+            return 0;
+        }
+        if (isEarlierBranch() || !continuesHistory()) {
+            return Long.MAX_VALUE;
+        }
+        return isHistoryLater() ? 0 : range.getArchivedPosition();
+    }
+
+    private MergedOperations listDifferences(long afterPosition, List<RecordedOperation> merged) {
+        Map<Long, Long> mergedByPosition = mapFingerprints(afterPosition, merged);
+        Map<Long, Long> archivedByPosition = mapFingerprints(afterPosition, comparison.getArchivedInRange());
+        archivedByPosition
+                .keySet()
+                .forEach(position -> mergedByPosition.putIfAbsent(position, MergeExceptions.NO_OPERATION));
+        mergedByPosition.entrySet().removeAll(archivedByPosition.entrySet());
+        return MergedOperations.newBuilder()
+                .setAfterPosition(afterPosition)
+                .setLastPosition(getLastPosition())
+                .addAllPositions(mergedByPosition.keySet())
+                .addAllFingerprints(mergedByPosition.values())
+                .build();
+    }
+
+    private Map<Long, Long> mapFingerprints(long afterPosition, List<RecordedOperation> operations) {
+        Map<Long, Long> fingerprintByPosition = new TreeMap<>();
+        for (RecordedOperation recorded : operations) {
+            if (recorded.position() > afterPosition && recorded.position() <= getLastPosition()) {
+                fingerprintByPosition.put(recorded.position(), OperationFingerprints.computeFingerprint(recorded));
+            }
+        }
+        return fingerprintByPosition;
+    }
+
+    private long getLastPosition() {
+        return Math.min(page.header().getLastPosition(), range.getLastPosition());
+    }
+
+    private Optional<EventStamp> findLastStamp() {
+        return page.findStamp(range.getLastPosition());
+    }
+
+    private boolean hasLastEvent() {
+        EventStamp expected = range.getLastEvent();
+        return findLastStamp()
+                .filter(stamp -> expected.getFingerprint() == 0
+                        ? stamp.getRecordedAtMs() == expected.getRecordedAtMs()
+                        : stamp.getFingerprint() == expected.getFingerprint())
+                .isPresent();
+    }
+
+    private boolean hasLastOperation() {
+        EventStamp expected = range.getLastOperation();
+        return page.findStamp(expected.getPosition())
+                .filter(stamp -> stamp.getRecordedAtMs() == expected.getRecordedAtMs())
+                .isPresent();
+    }
+
+    private boolean isEarlierBranch() {
+        return findLastStamp()
+                .filter(stamp -> !MergedRanges.isRecordedAfter(range, stamp.getRecordedAtMs()))
+                .isPresent();
+    }
+
+    private boolean isHistoryLater() {
+        return MergedRanges.hasEndTime(range)
+                && MergedRanges.isRecordedAfter(range, range.getLastOperation().getRecordedAtMs());
+    }
+
+    /** Returns whether the log and the history have the same last operation before the range's gap. */
+    private boolean continuesHistory() {
+        long expectedPosition = range.getLastOperation().getPosition();
+        return range.getArchivedPosition() == range.getAfterPosition()
+                || page.findStamp(range.getArchivedPosition())
+                        .filter(stamp -> stamp.getLastOperationPosition() == expectedPosition
+                                && (expectedPosition == 0 || hasLastOperation()))
+                        .isPresent();
+    }
+}

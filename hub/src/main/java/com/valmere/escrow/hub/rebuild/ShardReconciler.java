@@ -1,0 +1,249 @@
+package com.valmere.escrow.hub.rebuild;
+
+import com.valmere.escrow.hub.archive.storage.HistoryDigests;
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.wire.CountChanges;
+import com.valmere.escrow.hub.wire.HistoryDigest;
+import com.valmere.escrow.hub.wire.MergeRecord;
+import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedHistory;
+import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
+import com.valmere.escrow.protocol.wire.EventStamp;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Derives one shard's part of a rebuild, after which its balances include each operation of the history exactly once.
+ * Operations that the history lacks stay in the balances. Blocking; used once.
+ */
+final class ShardReconciler {
+    /** About 300 kB of a command. */
+    private static final int MAX_PART_ENTRY_COUNT = 32_768;
+
+    /** The shard must have the {@code parts}, in order, before the {@code command}. */
+    record Result(List<MergeRecord> parts, RebuildStore command) {}
+
+    private final MergedBranches shard;
+    private final ArchivedHistory history;
+    private final HistoryReport report;
+    private final CountReplay counts;
+    private final MergeExceptions exceptions = new MergeExceptions();
+    private final NavigableMap<Long, MergedRange> rangeByLastPosition = new TreeMap<>();
+
+    /** What the reports of the generation that now ends have covered. It may be empty. */
+    private final MergedRange reportedRange;
+
+    private final boolean isHistoryChanged;
+
+    /** By fingerprint: the merges that no operation of the history has accounted for yet. */
+    private final Long2IntOpenHashMap unmatchedCounts;
+
+    private final List<MergedRange.Builder> newRanges = new ArrayList<>();
+    private final List<CountChanges.Builder> parts = new ArrayList<>();
+    private final List<Long> gapFingerprints = new ArrayList<>();
+    private boolean changesGaps;
+
+    ShardReconciler(
+            MergedBranches shard,
+            List<MergeRecord> records,
+            ArchivedHistory history,
+            HistoryDigests digests,
+            HistoryReport report,
+            CountReplay counts)
+            throws IOException {
+        this.shard = shard;
+        this.history = history;
+        this.report = report;
+        this.counts = counts;
+        for (MergeRecord record : records) {
+            exceptions.applyRecord(record);
+        }
+        unmatchedCounts = exceptions.countOperations();
+        isHistoryChanged = !exceptions.hasUncommittedDeletions() && detectHistoryChange(digests);
+        changesGaps = isHistoryChanged || exceptions.hasUncommittedChanges();
+        for (MergedRange range : MergedRanges.listRanges(shard)) {
+            putRange(
+                    isHistoryChanged
+                            ? range.toBuilder().setIsHistoryChanged(true).build()
+                            : range);
+        }
+        reportedRange = createReportedRange();
+        putRange(reportedRange);
+    }
+
+    /** Returns the position through which the balances already agree with the history. */
+    long findReconciledPosition() throws IOException {
+        if (isHistoryChanged || exceptions.hasUncommittedChanges()) {
+            return 0;
+        }
+        // An earlier rebuild may have moved the cursor past history that was still in transfer.
+        long previousPosition = shard.getRebuildsCount() == 0
+                ? 0
+                : shard.getRebuildsList().getLast().getSeed().getArchivedPosition();
+        return history.findLastOperation(previousPosition, reportedRange.getAfterPosition())
+                                .getPosition()
+                        > 0
+                ? previousPosition
+                : reportedRange.getLastPosition();
+    }
+
+    /** Takes each operation after {@link #findReconciledPosition}, in order. */
+    void reconcileOperation(RecordedOperation recorded) {
+        long position = recorded.position();
+        long fingerprint = OperationFingerprints.computeFingerprint(recorded);
+        Map.Entry<Long, MergedRange> nextRange = rangeByLastPosition.ceilingEntry(position);
+        boolean isInRange = nextRange != null && nextRange.getValue().getAfterPosition() < position;
+        boolean isSalvaged = Generations.isSalvagePosition(position);
+        int mergedCount = unmatchedCounts.remove(fingerprint);
+        changesGaps |= mergedCount != 0;
+        if (isInRange && !exceptions.hasException(position)) {
+            mergedCount++;
+        }
+        if (mergedCount == 0) {
+            report.addIfCharge(recorded);
+        }
+        // This shard was restored from a backup that precedes the salvage of its own gap.
+        if (mergedCount == 0 && isSalvaged && MergedRanges.isRecordedInGap(reportedRange, recorded)) {
+            gapFingerprints.add(fingerprint);
+            mergedCount++;
+        }
+        report.applyEffects(recorded, 1 - mergedCount);
+        if (isSalvaged || mergedCount != (isInRange ? 1 : 0)) {
+            counts.addSalvaged(recorded);
+        }
+        if (!isInRange && !isSalvaged) {
+            extendNewRanges(recorded);
+            mergedCount++;
+        }
+        recordCountChange(fingerprint, 1 - mergedCount);
+    }
+
+    /** @param mergedHistory has the store, the history's digest and its last operation */
+    Result finishRebuild(RebuildStore.Builder command, MergedHistory mergedHistory) {
+        command.setFinalReport(report.buildReport(
+                shard.getSession().getCursor(), command.getSeed().getPosition()));
+        if (shard.getIsVersion1()) {
+            return new Result(List.of(), command.clearHasOtherBranch().build());
+        }
+        rangeByLastPosition.values().stream()
+                .filter(this::isGapFilled)
+                .forEach(range -> command.addFilledGapPositions(range.getLastPosition()));
+        if (!gapFingerprints.isEmpty()) {
+            command.addRecords(MergedRanges.createGapRecord(reportedRange, gapFingerprints));
+        }
+        command.addRecordsBuilder()
+                .getCommitBuilder()
+                .setPartCount(parts.size())
+                .setIsHistoryChanged(isHistoryChanged);
+        for (MergedRange.Builder range : newRanges) {
+            putRange(range.setLastOperation(range.getLastEvent())
+                    .setArchivedPosition(range.getLastPosition())
+                    .build());
+            command.addRecordsBuilder()
+                    .getProvenBuilder()
+                    .setAfterPosition(range.getAfterPosition())
+                    .setLastPosition(range.getLastPosition());
+        }
+        command.setChangesGaps(changesGaps)
+                .setMergedHistory(mergedHistory.toBuilder()
+                        .addAllRanges(rangeByLastPosition.values())
+                        .setRecordCount(shard.getMergedHistory().getRecordCount() + parts.size()));
+        return new Result(
+                parts.stream()
+                        .map(part ->
+                                MergeRecord.newBuilder().setCountChanges(part).build())
+                        .toList(),
+                command.build());
+    }
+
+    /** Must follow the last {@link #reconcileOperation}, which has matched those that the history has after all. */
+    void removeSupersededOperations() {
+        if (!isHistoryChanged && !exceptions.hasUncommittedChanges()) {
+            return;
+        }
+        exceptions.getSupersededOperations().forEach((fingerprint, recorded) -> {
+            int mergedCount = unmatchedCounts.remove(fingerprint.longValue());
+            if (mergedCount != 0) {
+                report.applyEffects(recorded, -mergedCount);
+                counts.addSalvaged(recorded);
+                recordCountChange(fingerprint, -mergedCount);
+            }
+        });
+    }
+
+    /** After a prune the digest is not comparable, and only the last operation is. */
+    private boolean detectHistoryChange(HistoryDigests digests) throws IOException {
+        HistoryDigest expected = shard.getMergedHistory().getDigest();
+        HistoryDigest actual = digests.computeDigest(
+                expected, history.selectExtents(expected.getAfterPosition(), expected.getLastPosition()));
+        return actual.getAfterPosition() == expected.getAfterPosition()
+                ? actual.getValue() != expected.getValue()
+                : history.hasLostOperation(shard.getMergedHistory().getLastOperation());
+    }
+
+    private MergedRange createReportedRange() throws IOException {
+        long cursor = shard.getSession().getCursor();
+        long afterPosition = Generations.getGenerationStart(cursor);
+        EventStamp lastOperation = history.findLastOperation(afterPosition, cursor);
+        // A history that continues in a later generation has an empty block in place of this one's gap.
+        long generationEnd = Generations.isSameGeneration(history.getPosition(), cursor)
+                ? history.getPosition()
+                : history.findLastOperation(afterPosition, Generations.getSalvageStart(afterPosition))
+                        .getPosition();
+        MergedRange.Builder range = MergedRange.newBuilder()
+                .setAfterPosition(afterPosition)
+                .setLastPosition(cursor)
+                .setLastOperation(lastOperation)
+                .setArchivedPosition(Math.clamp(generationEnd, afterPosition, cursor));
+        if (shard.getCursorEvent().getPosition() == cursor) {
+            range.setLastEvent(shard.getCursorEvent());
+        }
+        return range.build();
+    }
+
+    private void putRange(MergedRange range) {
+        if (range.getLastPosition() > range.getAfterPosition()) {
+            rangeByLastPosition.put(range.getLastPosition(), range);
+        }
+    }
+
+    private void extendNewRanges(RecordedOperation recorded) {
+        long position = recorded.position();
+        long afterPosition = Math.max(
+                Generations.getGenerationStart(position),
+                Objects.requireNonNullElse(rangeByLastPosition.floorKey(position), 0L));
+        if (newRanges.isEmpty() || newRanges.getLast().getAfterPosition() != afterPosition) {
+            newRanges.add(MergedRange.newBuilder().setAfterPosition(afterPosition));
+        }
+        newRanges
+                .getLast()
+                .setLastPosition(position)
+                .getLastEventBuilder()
+                .setPosition(position)
+                .setRecordedAtMs(recorded.recordedAtMs());
+    }
+
+    private void recordCountChange(long fingerprint, int change) {
+        if (change == 0) {
+            return;
+        }
+        if (parts.isEmpty() || parts.getLast().getChangesCount() == MAX_PART_ENTRY_COUNT) {
+            parts.add(CountChanges.newBuilder());
+        }
+        parts.getLast().addFingerprints(fingerprint).addChanges(change);
+    }
+
+    private boolean isGapFilled(MergedRange range) {
+        return exceptions.isProven(
+                Math.min(range.getArchivedPosition(), range.getLastPosition() - 1), range.getLastPosition());
+    }
+}
