@@ -76,7 +76,8 @@ public final class NodeMain {
             NodeConfig config,
             RaftSettings raftSettings,
             byte[] giftCardSecret) {
-        RaftReplicaFactory replicaFactory = new RaftReplicaFactory(context, raftSettings);
+        RaftReplicaFactory replicaFactory =
+                new RaftReplicaFactory(context, process.createNetworkContext(context), raftSettings);
         ChainSettings settings = config.settings();
         return switch (config.id().role()) {
             case STORE -> StoreNode.start(context, replicaFactory, config.region(), new GiftCardHasher(giftCardSecret));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.TestGroup.Member;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A group under a steady load, whose leader runs but is faulty. All durations are virtual time. */
@@ -147,6 +149,93 @@ class SlowLeaderTest {
         assertThat(successors).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 100", "120, 400", "200, 210", "600, 700", "1400, 30000"})
+    void keepsAShardLeaderThatComputesMoreThanItsFollowers(long taskDurationMs, long periodMs) {
+        TestGroup group = startShardWithNetworkLoops();
+        List<Member> successors = recordNewLeaders(group);
+        computeRepeatedly(group.awaitLeader(), taskDurationMs, periodMs);
+
+        group.simulator.runFor(120_000);
+
+        assertThat(successors).isEmpty();
+    }
+
+    @Test
+    void keepsAShardLeaderThatCollectsMoreGarbageThanItsFollowers() {
+        TestGroup group = startShardWithNetworkLoops();
+        List<Member> successors = recordNewLeaders(group);
+
+        for (int i = 0; i < 400; i++) {
+            group.awaitLeader().host.collectGarbage(120);
+            group.simulator.runFor(300);
+        }
+
+        assertThat(successors).isEmpty();
+    }
+
+    @Test
+    void keepsANewLeaderThatIsSlowOnlyAtFirst() {
+        TestGroup group = startShardWithNetworkLoops();
+        group.awaitLeader().replica.transferLeadership();
+        group.simulator.runFor(500);
+        List<Member> successors = recordNewLeaders(group);
+        EventLoop.Timer pauses = group.awaitLeader().host.pauseRepeatedly(100, 120);
+
+        group.simulator.runFor(10_000);
+        pauses.cancel();
+        group.simulator.runFor(30_000);
+
+        assertThat(successors).isEmpty();
+    }
+
+    @Test
+    void keepsAStoreLeaderThatComputesMoreThanItsFollowers() {
+        TestGroup group = startLoad(TestGroup.start(1, RaftSettings.STORE));
+        List<Member> successors = recordNewLeaders(group);
+        computeRepeatedly(group.awaitLeader(), 30, 80);
+
+        group.simulator.runFor(120_000);
+
+        assertThat(successors).isEmpty();
+    }
+
+    @Test
+    void replacesABusyLeaderWhoseDelayExceedsItsComputations() {
+        TestGroup group = startShardWithNetworkLoops();
+        Member leader = group.awaitLeader();
+        computeRepeatedly(leader, 20, 100);
+        delayMessages(group, leader, 1, 50);
+
+        group.simulator.runFor(3_000);
+
+        assertThat(group.awaitLeader()).isNotEqualTo(leader);
+    }
+
+    @Test
+    void replacesAShardLeaderThatIsBlockedWithoutComputing() {
+        TestGroup group = startShardWithNetworkLoops();
+        Member leader = group.awaitLeader();
+        List<Member> successors = recordNewLeaders(group);
+        leader.loop.execute(() -> leader.host.blockTask(60_000));
+
+        group.simulator.runFor(450);
+
+        assertThat(successors).hasSize(1);
+    }
+
+    @Test
+    void replacesAShardLeaderWhoseComputationDoesNotEnd() {
+        TestGroup group = startShardWithNetworkLoops();
+        Member leader = group.awaitLeader();
+        List<Member> successors = recordNewLeaders(group);
+        leader.loop.execute(() -> leader.host.consumeCpu(60_000));
+
+        group.simulator.runFor(2_000);
+
+        assertThat(successors).hasSize(1);
+    }
+
     @Test
     void aFollowerThatReceivesOnlyHeartbeatsHasNoQuorum() {
         TestGroup group = startLoad(TestGroup.start(1, RaftSettings.STORE));
@@ -186,6 +275,20 @@ class SlowLeaderTest {
                         List.of(sender, recipient).contains(member.getId()) && random.nextDouble() < probability
                                 ? LinkConditions.LOCAL.withRoundTripMs(2 * delayMs)
                                 : LinkConditions.LOCAL);
+    }
+
+    private static TestGroup startShardWithNetworkLoops() {
+        TestGroup group = new TestGroup(1, RaftSettings.SHARD);
+        group.simulator.getNetwork().setConditions(LinkConditions.LOCAL.withRoundTripMs(25));
+        for (Member member : group.members) {
+            member.hasNetworkLoop = true;
+            member.start();
+        }
+        return startLoad(group);
+    }
+
+    private static void computeRepeatedly(Member member, long taskDurationMs, long periodMs) {
+        member.loop.scheduleRepeatedly(periodMs - taskDurationMs, () -> member.host.consumeCpu(taskDurationMs));
     }
 
     private static TestGroup startLoad(TestGroup group) {

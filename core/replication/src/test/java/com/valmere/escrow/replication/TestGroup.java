@@ -6,6 +6,7 @@ import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.replication.replica.StoppedReplica;
 import com.valmere.escrow.runtime.Disk;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -37,6 +38,8 @@ final class TestGroup {
         int maxFormatVersion;
 
         long applyTimeMs;
+        boolean hasNetworkLoop;
+        EventLoop loop;
 
         Member(NodeId id) {
             host = simulator.getHost(id);
@@ -64,7 +67,9 @@ final class TestGroup {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            replica = new RaftReplicaFactory(context, settings).startReplica(stateMachine);
+            loop = context.loop();
+            replica = new RaftReplicaFactory(context, hasNetworkLoop ? host.startSecondaryLoop() : context, settings)
+                    .startReplica(stateMachine);
         }
 
         /** Returns the commands of all the member's preserved directories. */

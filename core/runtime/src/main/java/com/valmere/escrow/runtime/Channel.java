@@ -10,6 +10,8 @@ public enum Channel {
     REJOIN(30, Scope.GROUP, false),
     /** A node's request that its peers compare its latency with each other's, within a group. */
     PEER_LATENCY(120, Scope.GROUP, false),
+    /** A leader's notice that its heartbeats wait behind a computation, within a group. */
+    LEADER_BUSY(121, Scope.GROUP, false),
     /** Snapshot files, within a group. */
     SNAPSHOT(3, Scope.GROUP, true),
     /** Till requests, from a store's follower to its leader. */

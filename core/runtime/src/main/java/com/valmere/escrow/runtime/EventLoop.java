@@ -21,6 +21,12 @@ public interface EventLoop extends Executor {
     /** Returns Unix time, for dating records. It may jump in either direction. */
     long getWallTimeMs();
 
+    /** Returns the CPU time that this loop's thread has used. It does not advance in a pause, or in a wait for a disk. */
+    long getCpuTimeMs();
+
+    /** Returns the CPU time of all the process's threads. */
+    long getProcessCpuTimeMs();
+
     Timer schedule(long delayMs, Runnable task);
 
     /** Runs {@code task} every {@code intervalMs}, first after one interval. */

@@ -1,7 +1,10 @@
 package com.valmere.escrow.transport;
 
+import com.sun.management.OperatingSystemMXBean;
 import com.valmere.escrow.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +31,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private static final int MAX_IO_THREAD_COUNT = 4;
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final OperatingSystemMXBean PROCESS =
+            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+
     private final EventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
+    private final long threadId;
     private final Sockets sockets;
     private final ForkJoinPool backgroundPool;
     private final int ioThreadCount;
@@ -61,6 +69,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this.ioThreadCount = ioThreadCount;
         this.group = Sockets.createGroup(1, threadName);
         this.nettyLoop = group.next();
+        this.threadId = nettyLoop
+                .submit(() -> Thread.currentThread().threadId())
+                .syncUninterruptibly()
+                .getNow();
         this.sockets = new Sockets(group);
         // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
         this.backgroundPool =
@@ -96,6 +108,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long getWallTimeMs() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getCpuTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(THREADS.getThreadCpuTime(threadId));
+    }
+
+    @Override
+    public long getProcessCpuTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(PROCESS.getProcessCpuTime());
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.LatencyComparison;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
+import java.util.Collections;
 
 /**
  * After a late report, compares the gateway with the other two, and demotes it if one of them is consistently faster. A
@@ -16,9 +17,10 @@ final class SlowGatewayDetector {
     /** About three times a healthy answer's time from a shard leader in another hub. */
     static final long LATE_ANSWER_MS = 200;
 
-    private static final LatencyComparison COMPARISON = new LatencyComparison(8, 170, 75);
+    private static final LatencyComparison COMPARISON = new LatencyComparison(8, 170, 400);
+    private static final long LATENCY_MARGIN_MS = 75;
     private static final int MIN_LATE_PROBE_COUNT = 5;
-    private static final long PROBE_TIMEOUT_MS = 400;
+
     private static final long MIN_INTERVAL_MS = 2_000;
     private static final long MAX_INTERVAL_MS = 8_000;
 
@@ -45,10 +47,16 @@ final class SlowGatewayDetector {
     private void compareGateways(NodeId suspect, NodeId reference) {
         COMPARISON
                 .compareNodes(
-                        loop, suspect, reference, node -> rpc.call(node, Empty.getDefaultInstance(), PROBE_TIMEOUT_MS))
-                .thenAccept(lateProbes -> {
-                    if (lateProbes.suspect().cardinality() >= MIN_LATE_PROBE_COUNT
-                            && lateProbes.reference().isEmpty()
+                        loop,
+                        suspect,
+                        reference,
+                        node -> rpc.call(node, Empty.getDefaultInstance(), COMPARISON.timeoutMs()))
+                .thenAccept(delaysMs -> {
+                    if (delaysMs.stream()
+                                            .filter(delayMs -> delayMs >= LATENCY_MARGIN_MS)
+                                            .count()
+                                    >= MIN_LATE_PROBE_COUNT
+                            && Collections.min(delaysMs) > -LATENCY_MARGIN_MS
                             && suspect.equals(gateways.getGateway())) {
                         gateways.demoteGateway(reference, "is slow");
                     }

@@ -20,8 +20,11 @@ final class SimulatedEventLoop implements EventLoop {
     private boolean isDrainScheduled;
     private boolean isPaused;
     private boolean isStopped;
+    private boolean isTaskRunning;
 
     private long blockedUntilMs;
+    private long computingUntilMs;
+    private long cpuTimeMs;
 
     SimulatedEventLoop(Simulator simulator, SimulatedHost host, RandomGenerator random) {
         this.simulator = simulator;
@@ -46,6 +49,16 @@ final class SimulatedEventLoop implements EventLoop {
     @Override
     public long getWallTimeMs() {
         return host.getWallTimeMs();
+    }
+
+    @Override
+    public long getCpuTimeMs() {
+        return cpuTimeMs - Math.max(0, computingUntilMs - simulator.getTimeMs());
+    }
+
+    @Override
+    public long getProcessCpuTimeMs() {
+        return getCpuTimeMs() + host.getCollectorCpuTimeMs();
     }
 
     @Override
@@ -87,6 +100,10 @@ final class SimulatedEventLoop implements EventLoop {
         return isStopped;
     }
 
+    boolean isTaskRunning() {
+        return isTaskRunning;
+    }
+
     void stop() {
         isStopped = true;
         readyTasks.clear();
@@ -95,6 +112,13 @@ final class SimulatedEventLoop implements EventLoop {
     /** Makes the running task last {@code durationMs} longer: its clock jumps, and all that follows it waits. */
     void blockTask(long durationMs) {
         blockedUntilMs = simulator.getTimeMs() + getBlockedTimeMs() + durationMs;
+    }
+
+    /** Like {@link #blockTask}, and counts as CPU time. */
+    void consumeCpu(long durationMs) {
+        blockTask(durationMs);
+        computingUntilMs = Math.max(computingUntilMs, simulator.getTimeMs()) + durationMs;
+        cpuTimeMs += durationMs;
     }
 
     /** Returns how far the loop's last task reaches beyond the simulator's time. */
@@ -146,11 +170,14 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private void runTask(Runnable task) {
+        isTaskRunning = true;
 
         try {
             task.run();
         } catch (RuntimeException | AssertionError e) {
             halt("an exception escaped a task", e);
+        } finally {
+            isTaskRunning = false;
         }
     }
 

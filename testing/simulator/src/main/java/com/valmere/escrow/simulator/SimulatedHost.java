@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulator;
 
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -21,6 +22,7 @@ public final class SimulatedHost {
     private @Nullable SimulatedProcess process;
     private SimulatedMetrics metrics = new SimulatedMetrics();
     private long wallClockOffsetMs;
+    private long collectorCpuTimeMs;
     private long maxBackgroundDelayUs = 2_000;
 
     SimulatedHost(Simulator simulator, NodeId id, SplittableRandom random) {
@@ -41,15 +43,14 @@ public final class SimulatedHost {
         }
         disk.restorePower();
         process = new SimulatedProcess(simulator, this, random.split());
-        return new NodeContext(
-                id,
-                simulator.getShardCount(),
-                simulator.getTimeouts(),
-                process.getLoop(),
-                process,
-                disk,
-                random.split(),
-                metrics);
+        return createContext(process, process.getLoop());
+    }
+
+    /** Adds an event loop that runs while the main one is blocked. It may send messages, but the main loop receives all. */
+    public NodeContext startSecondaryLoop() {
+        SimulatedEventLoop loop = new SimulatedEventLoop(simulator, this, random.split());
+        requireProcess().getLoops().add(loop);
+        return createContext(requireProcess(), loop);
     }
 
     /** Returns the value of the running process's gauge {@code name}, which must have no labels. */
@@ -83,13 +84,13 @@ public final class SimulatedHost {
     /** Freezes the process, as SIGSTOP does. Its clocks advance, and its tasks and messages wait. */
     public void pause() {
         if (process != null) {
-            process.getLoop().pause();
+            process.getLoops().forEach(SimulatedEventLoop::pause);
         }
     }
 
     public void resume() {
         if (process != null) {
-            process.getLoop().resume();
+            process.getLoops().forEach(SimulatedEventLoop::resume);
         }
     }
 
@@ -105,6 +106,18 @@ public final class SimulatedHost {
         if (process != null) {
             process.getLoop().blockTask(durationMs);
         }
+    }
+
+    /** Like {@link #blockTask}, for a task that computes instead of waiting. */
+    public void consumeCpu(long durationMs) {
+        requireProcess().getLoop().consumeCpu(durationMs);
+    }
+
+    /** Pauses the event loops for {@code durationMs}, while the process uses CPU time. */
+    public void collectGarbage(long durationMs) {
+        pause();
+        collectorCpuTimeMs += durationMs;
+        simulator.schedule(durationMs, this::resume);
     }
 
     public void shiftWallClock(long offsetMs) {
@@ -139,10 +152,7 @@ public final class SimulatedHost {
 
     /** Returns the running process's endpoints, for {@code Node.registerRoutes}. */
     public Routes getRoutes() {
-        if (process == null) {
-            throw new IllegalStateException(id + " is not running");
-        }
-        return process.getHttpServer().getRoutes();
+        return requireProcess().getHttpServer().getRoutes();
     }
 
     /**
@@ -174,8 +184,24 @@ public final class SimulatedHost {
         return Simulator.START_WALL_TIME_MS + simulator.getTimeMs() + wallClockOffsetMs;
     }
 
+    long getCollectorCpuTimeMs() {
+        return collectorCpuTimeMs;
+    }
+
     long getMaxBackgroundDelayUs() {
         return maxBackgroundDelayUs;
+    }
+
+    private SimulatedProcess requireProcess() {
+        if (process == null) {
+            throw new IllegalStateException(id + " is not running");
+        }
+        return process;
+    }
+
+    private NodeContext createContext(Network network, EventLoop loop) {
+        return new NodeContext(
+                id, simulator.getShardCount(), simulator.getTimeouts(), loop, network, disk, random.split(), metrics);
     }
 
     private void runPauseCycle(long pauseMs, long periodMs, AtomicBoolean isCancelled) {

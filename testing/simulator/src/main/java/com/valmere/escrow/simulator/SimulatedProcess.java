@@ -18,6 +18,7 @@ final class SimulatedProcess implements Network {
     private final Simulator simulator;
     private final NodeId id;
     private final SimulatedEventLoop loop;
+    private final List<SimulatedEventLoop> loops = new ArrayList<>();
     private final SimulatedHttpServer httpServer;
     private final Map<Channel, MessageHandler> handlers = new EnumMap<>(Channel.class);
     private final List<Consumer<NodeId>> disconnectListeners = new ArrayList<>();
@@ -27,6 +28,7 @@ final class SimulatedProcess implements Network {
         this.simulator = simulator;
         this.id = host.getId();
         this.loop = new SimulatedEventLoop(simulator, host, random);
+        loops.add(loop);
         this.httpServer = new SimulatedHttpServer(simulator, id, loop);
     }
 
@@ -35,11 +37,15 @@ final class SimulatedProcess implements Network {
         if (payload.size() > MAX_MESSAGE_SIZE_BYTES) {
             throw new IllegalArgumentException(channel + " message of " + payload.size() + " bytes is too large");
         }
-        if (loop.getBlockedTimeMs() > 0) {
+        if (loop.getBlockedTimeMs() > 0 && !isSecondaryLoopRunning()) {
             simulator.schedule(loop.getBlockedTimeMs(), () -> sendNow(recipient, channel, payload));
         } else {
             sendNow(recipient, channel, payload);
         }
+    }
+
+    private boolean isSecondaryLoopRunning() {
+        return loops.stream().skip(1).anyMatch(SimulatedEventLoop::isTaskRunning);
     }
 
     private void sendNow(NodeId recipient, Channel channel, ByteString payload) {
@@ -76,6 +82,11 @@ final class SimulatedProcess implements Network {
         return loop;
     }
 
+    /** Returns the main loop, followed by the secondary ones. */
+    List<SimulatedEventLoop> getLoops() {
+        return loops;
+    }
+
     SimulatedHttpServer getHttpServer() {
         return httpServer;
     }
@@ -95,7 +106,7 @@ final class SimulatedProcess implements Network {
     }
 
     void stop() {
-        loop.stop();
+        loops.forEach(SimulatedEventLoop::stop);
         httpServer.stop();
     }
 

@@ -219,6 +219,10 @@ public final class Consensus {
         return isElected() ? appendSender.getRetainedIndex() : Long.MAX_VALUE;
     }
 
+    public void handleBusyNotice(NodeId sender) {
+        failureDetector.handleBusyNotice(sender);
+    }
+
     public void handleDisconnect(NodeId peer) {
         failureDetector.handleDisconnect(peer);
         // A leader that resumes from a snapshot of its memory keeps its term, but not its connections.

@@ -102,6 +102,14 @@ final class FailureDetector {
         scheduleCheck();
     }
 
+    /** A busy leader neither sends appends nor reads responses. That is no jitter, so it does not raise the timeout. */
+    void handleBusyNotice(NodeId sender) {
+        if (sender.equals(leader) && !isDisconnected && timer != null) {
+            responses.forgetResponses();
+            restartTimeout();
+        }
+    }
+
     void handleDisconnect(NodeId peer) {
         if (peer.equals(leader) && !isDisconnected && timer != null) {
             isDisconnected = true;

@@ -38,6 +38,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private static final long IDLE_POLL_INTERVAL_MS = 5;
 
     private final NodeContext context;
+    private final NodeContext networkContext;
     private final RaftSettings settings;
     private final RejoinGate gate;
     private final RaftLog log;
@@ -55,12 +56,15 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     private @Nullable Consensus consensus;
     private volatile @Nullable NodeId leader;
+    private volatile boolean isElected;
     private volatile boolean isLeader;
     private volatile boolean isReady;
     private boolean isProposalScheduled;
 
-    RaftReplica(NodeContext context, RaftSettings settings, StateMachine<R> stateMachine) throws IOException {
+    RaftReplica(NodeContext context, NodeContext networkContext, RaftSettings settings, StateMachine<R> stateMachine)
+            throws IOException {
         this.context = context;
+        this.networkContext = networkContext;
         this.settings = settings;
         maxFormatVersions[context.id().replica() - 1] = stateMachine.getMaxFormatVersion();
         gate = new RejoinGate(context, settings, this);
@@ -71,7 +75,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         readBarriers =
                 new ReadBarriers(context, settings, () -> mayCampaign() ? consensus : null, state::getAppliedIndex);
         transfer = new LeadershipTransfer(context, settings, this::scheduleProposal);
-        slowLeaderDetector = new SlowLeaderDetector(context, settings, this, gate);
+        slowLeaderDetector = new SlowLeaderDetector(context, networkContext.loop(), settings, this, gate);
         progressMonitor = new ProgressMonitor(context.loop(), settings);
         syncDurations = context.metrics()
                 .createDurationHistogram("escrow_raft_sync_seconds", "Duration of a write and fsync of the Raft log.");
@@ -86,6 +90,14 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
                 consensus.handleDisconnect(peer);
             }
         });
+        context.network().subscribe(Channel.LEADER_BUSY, (sender, _) -> {
+            if (consensus != null) {
+                consensus.handleBusyNotice(sender);
+            }
+        });
+        if (!networkContext.equals(context)) {
+            BusyLeaderNotifier.start(networkContext, settings, context.loop(), () -> isElected);
+        }
         updateConsensus();
     }
 
@@ -313,14 +325,17 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         Consensus voter = mayCampaign() ? consensus : null;
         boolean isCurrent = voter != null && voter.isCurrent();
         isReady = voter != null && (isReady || isCurrent);
-        boolean isLeaderNow = voter != null && voter.isElected() && isCurrent;
+        isElected = voter != null && voter.isElected();
+        boolean isLeaderNow = isElected && isCurrent;
         // The leader is not exposed to callers until it accepts commands.
-        NodeId leaderNow = voter == null || (voter.isElected() && !isLeaderNow) ? null : voter.getLeader();
+        NodeId leaderNow = voter == null || (isElected && !isLeaderNow) ? null : voter.getLeader();
         if (isLeaderNow == isLeader && Objects.equals(leaderNow, leader)) {
             return;
         }
         if (isLeader && !transfer.isRunning()) {
             slowLeaderDetector.markDemoted();
+        } else if (isLeaderNow) {
+            slowLeaderDetector.handleTakeover();
         }
         isLeader = isLeaderNow;
         leader = leaderNow;

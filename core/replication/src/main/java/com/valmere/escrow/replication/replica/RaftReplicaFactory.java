@@ -15,10 +15,17 @@ import java.io.UncheckedIOException;
 /** Starts a node's one replica. Call it on the node's event loop. */
 public final class RaftReplicaFactory implements Replica.Factory {
     private final NodeContext context;
+    private final NodeContext networkContext;
     private final RaftSettings settings;
 
     public RaftReplicaFactory(NodeContext context, RaftSettings settings) {
+        this(context, context, settings);
+    }
+
+    /** @param networkContext that of the event loop which carries the node's peer connections */
+    public RaftReplicaFactory(NodeContext context, NodeContext networkContext, RaftSettings settings) {
         this.context = context;
+        this.networkContext = networkContext;
         this.settings = settings;
     }
 
@@ -71,7 +78,7 @@ public final class RaftReplicaFactory implements Replica.Factory {
     @Override
     public <R> Replica<R> startReplica(StateMachine<R> stateMachine) {
         try {
-            RaftReplica<R> replica = new RaftReplica<>(context, settings, stateMachine);
+            RaftReplica<R> replica = new RaftReplica<>(context, networkContext, settings, stateMachine);
             replica.start();
             return replica;
         } catch (IOException e) {

@@ -8,14 +8,19 @@ import com.valmere.escrow.replication.wire.LatencyResponse;
 import com.valmere.escrow.runtime.Backoff;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.DecayingValue;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.LatencyComparison;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +29,8 @@ import org.slf4j.LoggerFactory;
  * from its followers', so after a delay it asks each follower to compare it with the other. Rounds continue until their
  * score either reaches the threshold or returns to zero. On a machine that delays all nodes alike, the followers'
  * incidents lower the score, and raise the threshold of the next minutes' measurements.
+ *
+ * <p>A delay does not count if the leader's own work explains it, because any successor would inherit that work.
  *
  * <p>A demoted node repeats the rounds until several in sequence find it healthy. No safety property depends on this
  * class. Confined to the event loop.
@@ -47,6 +54,10 @@ final class SlowLeaderDetector {
     private static final long MAX_MEASUREMENT_INTERVAL_MS = 16_000;
     private static final long MIN_DEMOTION_INTERVAL_MS = 15_000;
     private static final long MAX_DEMOTION_INTERVAL_MS = 600_000;
+
+    /** A new leader's warm-up, in multiples of the maximum leader timeout. */
+    private static final int WARM_UP_FACTOR = 3;
+
     private static final long RECOVERY_ROUND_INTERVAL_MS = 3_000;
     private static final int RECOVERY_ROUND_COUNT = 6;
 
@@ -54,6 +65,7 @@ final class SlowLeaderDetector {
     private record Round(int score, List<NodeId> successors) {}
 
     private final NodeContext context;
+    private final EventLoop networkLoop;
     private final RaftSettings settings;
     private final Replica<?> replica;
     private final RejoinGate gate;
@@ -67,9 +79,12 @@ final class SlowLeaderDetector {
     private CompletableFuture<Void> measurement = CompletableFuture.completedFuture(null);
     private int remainingRecoveryRounds;
     private long submittedBytes;
+    private long warmUpEndTimeMs = Long.MIN_VALUE;
 
-    SlowLeaderDetector(NodeContext context, RaftSettings settings, Replica<?> replica, RejoinGate gate) {
+    SlowLeaderDetector(
+            NodeContext context, EventLoop networkLoop, RaftSettings settings, Replica<?> replica, RejoinGate gate) {
         this.context = context;
+        this.networkLoop = networkLoop;
         this.settings = settings;
         this.replica = replica;
         this.gate = gate;
@@ -82,7 +97,7 @@ final class SlowLeaderDetector {
         this.noiseScore = new DecayingValue(context.loop(), NOISE_HALF_LIFE_MS);
         this.demotionBackoff = new Backoff(context.loop(), MIN_DEMOTION_INTERVAL_MS, MAX_DEMOTION_INTERVAL_MS);
         this.rpc = new Rpc<>(context, Channel.PEER_LATENCY, LatencyRequest.parser(), LatencyResponse.parser());
-        rpc.serve(this::measureCaller);
+        rpc.serve((caller, _) -> measureCaller(caller));
     }
 
     boolean isDemoted() {
@@ -93,10 +108,18 @@ final class SlowLeaderDetector {
         submittedBytes += sizeBytes;
     }
 
+    /** A new leader runs cold code, and gets all that its predecessor left unanswered. So would its successor. */
+    void handleTakeover() {
+        warmUpEndTimeMs = context.loop().getMonotonicTimeMs() + WARM_UP_FACTOR * settings.maxLeaderTimeoutMs();
+    }
+
     void handleLeaderDelay(long delayMs) {
+        if (context.loop().getMonotonicTimeMs() < warmUpEndTimeMs) {
+            return;
+        }
         Backoff backoff = classifyDelay(delayMs);
         if (measurement.isDone() && replica.isLeader() && backoff.hasElapsed() && demotionBackoff.hasElapsed()) {
-            measurement = continueMeasurement(0, settings.latencyMarginMs()).thenRun(backoff::startDelay);
+            measurement = continueMeasurement(0).thenRun(backoff::startDelay);
         }
     }
 
@@ -116,19 +139,14 @@ final class SlowLeaderDetector {
         return longDelayCount.getValue() >= SUSTAINED_DELAY_COUNT ? sustainedDelayBackoff : longDelayBackoff;
     }
 
-    private CompletableFuture<Void> continueMeasurement(int previousScore, long marginMs) {
-        submittedBytes = 0;
-        return runRound(marginMs).thenCompose(round -> {
+    private CompletableFuture<Void> continueMeasurement(int previousScore) {
+        return runRound().thenCompose(round -> {
             int score = previousScore + round.score();
             if (!replica.isLeader() || score <= 0) {
                 return CompletableFuture.completedFuture(null);
             }
-            if (submittedBytes > settings.maxBatchBytes() / 2 && marginMs < getLoadedMarginMs()) {
-                // A heavy load delays whichever node leads.
-                return continueMeasurement(0, getLoadedMarginMs());
-            }
             return score < DEMOTION_SCORE + noiseScore.getValue()
-                    ? continueMeasurement(score, marginMs)
+                    ? continueMeasurement(score)
                     : demoteLeader(round.successors());
         });
     }
@@ -145,7 +163,7 @@ final class SlowLeaderDetector {
 
     private void scheduleRecoveryRound() {
         Futures.createTimer(context.loop(), RECOVERY_ROUND_INTERVAL_MS)
-                .thenCompose(_ -> runRound(settings.latencyMarginMs()))
+                .thenCompose(_ -> runRound())
                 .thenAccept(round -> {
                     remainingRecoveryRounds = round.score() > 0 ? RECOVERY_ROUND_COUNT : remainingRecoveryRounds - 1;
                     if (isDemoted()) {
@@ -155,33 +173,36 @@ final class SlowLeaderDetector {
     }
 
     /** A peer that is down, or runs an earlier release, adds nothing. Each round costs 1, so a measurement ends. */
-    private CompletableFuture<Round> runRound(long marginMs) {
-        LatencyRequest request =
-                LatencyRequest.newBuilder().setMarginMs((int) marginMs).build();
+    private CompletableFuture<Round> runRound() {
+        long initialBytes = submittedBytes;
+        BusyPeriodMeter meter = new BusyPeriodMeter(context.loop(), networkLoop);
+        Map<NodeId, List<Long>> delaysByReference = new LinkedHashMap<>();
         return Futures.awaitAll(context.id().getPeers().stream()
-                        .map(peer -> rpc.call(peer, request, ROUND_TIMEOUT_MS)
-                                .thenApply(
-                                        response -> new Round(scoreResponse(response), List.of(getThirdMember(peer))))
-                                .exceptionally(_ -> new Round(0, List.of()))))
-                .thenApply(parts -> new Round(
-                        parts.stream().mapToInt(Round::score).sum() - 1,
-                        parts.stream()
-                                .flatMap(part -> part.successors().stream())
-                                .toList()));
+                        .map(peer -> rpc.call(peer, LatencyRequest.getDefaultInstance(), ROUND_TIMEOUT_MS)
+                                .thenAccept(response ->
+                                        delaysByReference.put(getThirdMember(peer), response.getDelaysMsList()))
+                                .exceptionally(_ -> null)))
+                .thenApply(_ -> {
+                    long marginMs = Math.max(meter.finishMeasurement(), getMinMarginMs(submittedBytes - initialBytes));
+                    int score = delaysByReference.values().stream()
+                            .mapToInt(delaysMs -> scoreDelays(delaysMs, marginMs))
+                            .sum();
+                    return new Round(score - 1, List.copyOf(delaysByReference.keySet()));
+                });
     }
 
-    private CompletableFuture<LatencyResponse> measureCaller(NodeId caller, LatencyRequest request) {
-        return new LatencyComparison(PROBE_COUNT, PROBE_INTERVAL_MS, request.getMarginMs())
+    /** A response also waits behind large appends on its connection. */
+    private long getMinMarginMs(long appendedBytes) {
+        return appendedBytes > settings.maxBatchBytes() / 2
+                ? settings.leaderTimeoutMs() / 2
+                : settings.latencyMarginMs();
+    }
+
+    private CompletableFuture<LatencyResponse> measureCaller(NodeId caller) {
+        return new LatencyComparison(PROBE_COUNT, PROBE_INTERVAL_MS, settings.leaderTimeoutMs())
                 .compareNodes(context.loop(), caller, getThirdMember(caller), gate::pingPeer)
-                .thenApply(lateProbes -> LatencyResponse.newBuilder()
-                        .setCallerIncidentCount(countIncidents(lateProbes.suspect()))
-                        .setReferenceIncidentCount(
-                                isMostlyLate(lateProbes.suspect()) ? 0 : countIncidents(lateProbes.reference()))
-                        .build());
-    }
-
-    private long getLoadedMarginMs() {
-        return settings.leaderTimeoutMs() / 2;
+                .thenApply(delaysMs ->
+                        LatencyResponse.newBuilder().addAllDelaysMs(delaysMs).build());
     }
 
     private NodeId getThirdMember(NodeId peer) {
@@ -189,19 +210,26 @@ final class SlowLeaderDetector {
         return peers.getFirst().equals(peer) ? peers.getLast() : peers.getFirst();
     }
 
-    private int scoreResponse(LatencyResponse response) {
-        int referenceScore = REFERENCE_INCIDENT_WEIGHT * response.getReferenceIncidentCount();
-        if (response.getReferenceIncidentCount() < PROBE_COUNT / PROBES_PER_INCIDENT
-                || response.getCallerIncidentCount() > 0) {
+    private int scoreDelays(List<Long> delaysMs, long marginMs) {
+        BitSet lateProbes = findProbes(delaysMs, delayMs -> delayMs >= marginMs);
+        int incidentCount = countIncidents(lateProbes);
+        if (lateProbes.cardinality() >= PROBE_COUNT * 2 / 3) {
+            // Compared with such a node, the reference node's occasional delays are insignificant.
+            return incidentCount;
+        }
+        int referenceCount = countIncidents(findProbes(delaysMs, delayMs -> -delayMs >= settings.latencyMarginMs()));
+        int referenceScore = REFERENCE_INCIDENT_WEIGHT * referenceCount;
+        if (referenceCount < PROBE_COUNT / PROBES_PER_INCIDENT || incidentCount > 0) {
             // Otherwise the reference node is down or slow, which is no measure of the background noise.
             noiseScore.setValue(Math.min(noiseScore.getValue() + referenceScore, MAX_NOISE_SCORE));
         }
-        return response.getCallerIncidentCount() - referenceScore;
+        return incidentCount - referenceScore;
     }
 
-    /** Compared with such a caller, the reference node's occasional delays are insignificant. */
-    private static boolean isMostlyLate(BitSet lateProbes) {
-        return lateProbes.cardinality() >= PROBE_COUNT * 2 / 3;
+    private static BitSet findProbes(List<Long> delaysMs, LongPredicate isMatch) {
+        return IntStream.range(0, delaysMs.size())
+                .filter(index -> isMatch.test(delaysMs.get(index)))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     private static int countIncidents(BitSet lateProbes) {
