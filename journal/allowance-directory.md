@@ -1,4 +1,4 @@
-# The roaming allowance directory
+# The roaming allowance table
 
 ## Problem
 
@@ -23,7 +23,7 @@ distinct allowances. Consecutive account numbers need a one-byte gap, so 2 bytes
 
 ## Measured
 
-`DirectoryCostTest`, 12 million random 19-digit accounts, 8 shards, on the simulator:
+`AllowanceCostTest`, 12 million random 19-digit accounts, 8 shards, on the simulator:
 
 | Changes a second | Link, bytes a second | Disk |
 |---|---|---|

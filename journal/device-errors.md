@@ -25,4 +25,4 @@ the record.
 | Write the bytes again before the fsync | Chosen. They are the same bytes, so a torn write is harmless |
 
 Only the last frame of a log segment can be affected. The archive's journal and a resumed snapshot download had the same fault.
-The allowance directory is left as it is, because it fetches lost pages again.
+The allowance table is left as it is, because it fetches lost pages again.

@@ -94,7 +94,7 @@ the killed leader still down, all 1,800 stores were connected and the shard had 
 backlogs were not archived at the new leader's hub, and other stores' history lagged too. The gateway that had taken over the dead
 node's stores had sent 134 GB, against 5.5 GB at the other.
 
-The cause is not confirmed. The suspect is the allowance directory, of which 300 stores already fetch 135 MB in a storm of 7 s, against 6 MB in 15
+The cause is not confirmed. The suspect is the allowance table, of which 300 stores already fetch 135 MB in a storm of 7 s, against 6 MB in 15
 calm seconds. A store that falls behind its gateway's merged segments needs the full segment again, which may keep it behind. That traffic
 would raise round trips, and `FetchWindow` then shrinks the transfer of history to its minimum. The run is harsher than a real chain: that
 gateway had 1,200 stores instead of 150, all links shared one proxy, and an emulated store asks for more pages even after a

@@ -19,7 +19,7 @@ for a seed whose archived position equals its own, so the check that was the ope
   stores' sales. The seed's target also keeps an old copy of a store from taking a seed meant for new nodes.
 - **Items are named by index.** Creating the missing items by hand in another order would have booked sales on the wrong
   items, and the audit would have agreed. The command now copies the order from the stores, and compares checksums.
-- **The allowance directory is ahead of the restored ledger**, and would ignore it until its Raft index had caught up. Each
+- **The allowance table is ahead of the restored ledger**, and would ignore it until its Raft index had caught up. Each
   store node deletes its copy once.
 - **A wrong guess: the hubs' own copies match their backup.** A node mirrors every shard's directory, and a backup stops the
   nodes at different times. With one shard backed up later, two of three stores got an allowance of 384 for an account with no

@@ -29,7 +29,7 @@ deduplication, and checks that none is sent twice and that each ends `done` or `
 - **409 is retried.** Idempotent receivers use it for "the first request with this key is still running".
 - **The key derives from the store's record**, not from the action's id. A ledger restored from a backup merges the
   charge again under another id, and must send the same key.
-- **The HTTP client must not retry by itself.** `StandInSupplierTest` drops a reply on a reused connection, where
+- **The HTTP client must not retry by itself.** `StubSupplierTest` drops a reply on a reused connection, where
   clients commonly do, and counts the requests.
 - **A limit on concurrency is itself head-of-line blocking.** With one pool, 64 actions that hang for 10 s each and are
   retried for ever would occupy it for ever. Retries may take only half of it, and are ordered by due time, since id

@@ -21,7 +21,7 @@ Three more causes of the same kind were found by reading:
 - A gateway counted as silent whenever a report was 1 s old, so a link with a longer round trip changed hubs at every probe.
   It is now silent only if no answer has come for 1 s.
 - The bulk window's floor of 128 KiB is 4 s at 256 kbit/s. It now shrinks to two chunks on such a link.
-- The allowance directory repeats a request after 2 s, so a slow link queues copies of its pages. Directives now overtake
+- The allowance table repeats a request after 2 s, so a slow link queues copies of its pages. Directives now overtake
   them. The copies are still sent.
 
 On real processes, one run each, the store stayed connected in every 200 ms sample and received the whole catalog: 400,000

@@ -25,7 +25,7 @@ an idle, partitioned store commits, and no other node has acted on them. So each
 *other* command, and saves its snapshot 1,000 indexes and terms after that entry. The seal and the record numbers are
 untouched, so the rejoin gate stays open.
 
-A replica that happened to snapshot a later progress command, or whose allowance directory lags, could still diverge.
+A replica that happened to snapshot a later progress command, or whose allowance table lags, could still diverge.
 Each replica therefore reports a hash of its event log files and slices.
 
 ## Cost

@@ -8,7 +8,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>escrow-allowances</artifactId>
-  <description>The roaming allowance directory: its files and its replication between nodes.</description>
+  <description>The roaming allowance table: its files and its replication between nodes.</description>
 
   <dependencies>
     <dependency>

@@ -71,7 +71,7 @@ final class AuditCommand extends BaseCommand {
         Duration timeout = Duration.ofSeconds(timeoutSeconds);
         HubClient hubs = hubOptions.createClient();
         if (booksGaps) {
-            Audit.bookGaps(hubs);
+            Audit.recordGapAdjustments(hubs);
         }
         Path directory = hubOptions.getDirectory();
         if (directory == null) {

@@ -202,7 +202,7 @@ final class StoreCommand {
                 if (isLost) {
                     Salvage salvage =
                             StoreRebuildCommand.endHistories(client, directory, sources, List.of(store), getOutput());
-                    StoreRebuildCommand.bookGaps(client, getOutput());
+                    StoreRebuildCommand.recordGapAdjustments(client, getOutput());
                     salvage.requireVerifiedLogs();
                 } else if (isForced) {
                     getOutput()

@@ -69,7 +69,7 @@ final class StoreRebuildCommand extends BaseCommand {
             } else {
                 getOutput().println("Now run 'escrow host format' on the stores' hosts, and start their nodes.");
             }
-            bookGaps(client, getOutput());
+            recordGapAdjustments(client, getOutput());
             salvage.requireVerifiedLogs();
         }
     }
@@ -124,8 +124,8 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
-    static void bookGaps(DeploymentClient client, PrintWriter output) {
-        if (!Audit.bookGaps(client.createHubClient())) {
+    static void recordGapAdjustments(DeploymentClient client, PrintWriter output) {
+        if (!Audit.recordGapAdjustments(client.createHubClient())) {
             output.println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
         }
     }

@@ -81,7 +81,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
-                StoreRebuildCommand.bookGaps(client, getOutput());
+                StoreRebuildCommand.recordGapAdjustments(client, getOutput());
                 salvage.requireVerifiedLogs();
                 requireNoOmissions(diagnoses);
                 getOutput().println("Every operation on these logs is merged, and the open stores are connected.");

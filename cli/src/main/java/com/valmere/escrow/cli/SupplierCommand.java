@@ -1,8 +1,8 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier.Behavior;
+import com.valmere.escrow.localcluster.supplier.StubSupplier;
+import com.valmere.escrow.localcluster.supplier.StubSupplier.Behavior;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Path;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "supplier",
         description = {
-            "Runs a stand-in supplier on loopback, in the foreground, for trying out supplier charges.",
+            "Runs a stub supplier on loopback, in the foreground, for trying out supplier charges.",
             "It records each POST in a file before it answers. A GET lists the record."
         },
         footer = {
@@ -47,7 +47,7 @@ final class SupplierCommand extends BaseCommand {
         if (lostReplyPercent < 0 || lostReplyPercent > 100) {
             throw createUsageError("--lost-reply-percent must be from 0 to 100.");
         }
-        try (StandInSupplier supplier = StandInSupplier.start(port, recordFile, !ignoresKeys)) {
+        try (StubSupplier supplier = StubSupplier.start(port, recordFile, !ignoresKeys)) {
             supplier.setBehavior(_ -> ThreadLocalRandom.current().nextInt(100) < lostReplyPercent
                     ? Behavior.LOSE_REPLY
                     : Behavior.ACCEPT);

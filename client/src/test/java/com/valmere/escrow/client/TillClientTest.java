@@ -21,7 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Runs the client against stand-in nodes that fail in chosen ways. */
+/** Runs the client against stub nodes that fail in chosen ways. */
 class TillClientTest {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
     private static final Identity IDENTITY = new Identity("7", 3);

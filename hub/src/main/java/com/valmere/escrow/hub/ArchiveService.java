@@ -8,7 +8,7 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.OperationDeleter;
 import com.valmere.escrow.hub.archive.transfer.ArchiveReplicator;
 import com.valmere.escrow.hub.archive.transfer.Scrubber;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.audit.AuditEndpoint;
 import com.valmere.escrow.hub.audit.AuditSession;
 import com.valmere.escrow.hub.audit.AuditWorker;
@@ -52,7 +52,7 @@ final class ArchiveService {
 
     private ArchiveService(NodeContext context, LedgerBridge ledger) throws IOException {
         storage = new ArchiveStorage(context);
-        SourceDirectory sources = new SourceDirectory();
+        SourcePositions sources = new SourcePositions();
         ArchiveReplicator replicator = new ArchiveReplicator(context, storage, sources, ledger);
         new Scrubber(context, storage, sources, replicator.getDownloader()).start();
 

@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub;
 
-import com.valmere.escrow.hub.allowances.DirectoryPublisher;
+import com.valmere.escrow.hub.allowances.AllowancePublisher;
 import com.valmere.escrow.hub.api.HubApi;
 import com.valmere.escrow.hub.gateway.BalanceReads;
 import com.valmere.escrow.hub.gateway.Gateway;
@@ -55,14 +55,14 @@ public final class HubNode implements Node {
         this.context = context;
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
-        DirectoryPublisher directory = DirectoryPublisher.start(context, ledger);
+        AllowancePublisher allowances = AllowancePublisher.start(context, ledger);
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
         SessionService sessions = new SessionService(context, ledger, replica, submitter);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
         LedgerServer server =
-                new LedgerServer(ledger, replica, submitter, sessions::listLinks, directory::getLastChangeIndex);
+                new LedgerServer(ledger, replica, submitter, sessions::listLinks, allowances::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();

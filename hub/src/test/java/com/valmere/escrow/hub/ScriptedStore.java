@@ -91,7 +91,7 @@ public final class ScriptedStore {
             }
             send(unmergedReport.toBuilder()
                     .setEpoch(epoch)
-                    .setDirectoryIndex(directoryIndex)
+                    .setAllowanceIndex(allowanceIndex)
                     .setSendTimeMs(simulator.getTimeMs())
                     .build());
             if (unmergedReport.getEndPosition() == cursor) {
@@ -140,7 +140,7 @@ public final class ScriptedStore {
 
     public final NodeId id;
     public boolean appliesDirectives = true;
-    public long directoryIndex = Long.MAX_VALUE;
+    public long allowanceIndex = Long.MAX_VALUE;
     public int gatewayHub = 1;
     public long eventCountPerReport = 1;
     private final Simulator simulator;

@@ -24,8 +24,8 @@ import java.util.List;
 public final class LocalCluster {
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(5);
 
-    /** The time in which a superseded store adopts the seed of a salvage that has already finished. */
-    private static final Duration SEED_TIMEOUT = Duration.ofSeconds(5);
+    /** The time in which a superseded store adopts the restart point of a salvage that has already finished. */
+    private static final Duration RESTART_POINT_TIMEOUT = Duration.ofSeconds(5);
 
     private final DeploymentDirectory directory;
     private final ClusterFiles files;
@@ -196,7 +196,7 @@ public final class LocalCluster {
 
     private void requireNotSuperseded(DeploymentClient client, NodePlacement node) {
         if (node.id().role() == NodeId.Role.STORE
-                && !Polling.waitUntil(SEED_TIMEOUT, () -> !client.isSuperseded(node))) {
+                && !Polling.waitUntil(RESTART_POINT_TIMEOUT, () -> !client.isSuperseded(node))) {
             throw new CommandException("store " + node.id().group()
                     + " is superseded, so it cannot connect. All nodes are running. Run 'escrow store salvage --dir "
                     + directory.root() + "'.");

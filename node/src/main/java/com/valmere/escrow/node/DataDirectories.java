@@ -1,9 +1,9 @@
 package com.valmere.escrow.node;
 
-import com.valmere.escrow.allowances.DirectoryReplica;
+import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.node.config.NodeConfig;
-import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** An operator's changes to the data directory of a stopped node. They run on the node's own host. */
 public final class DataDirectories {
-    private interface DiskSealer {
-        void sealDisk(Disk disk, NodeId id) throws IOException;
+    private interface TrustWriter {
+        void markTrusted(Disk disk, NodeId id) throws IOException;
     }
 
     private DataDirectories() {}
@@ -38,30 +38,30 @@ public final class DataDirectories {
 
     /** Lets a node vote with a copied or restored data directory: see {@link RaftReplicaFactory#trustDisk}. */
     public static void trustDirectory(Path configFile) throws IOException {
-        sealDirectory(configFile, RaftReplicaFactory::trustDisk);
+        markTrusted(configFile, RaftReplicaFactory::trustDisk);
     }
 
     /** Lets a node's peers refill from its data directory alone: see {@link RaftReplicaFactory#promoteDisk}. */
     public static void promoteDirectory(Path configFile) throws IOException {
-        sealDirectory(configFile, RaftReplicaFactory::promoteDisk);
+        markTrusted(configFile, RaftReplicaFactory::promoteDisk);
     }
 
-    private static void sealDirectory(Path configFile, DiskSealer sealer) throws IOException {
+    private static void markTrusted(Path configFile, TrustWriter trustWriter) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
         try (var _ = new DataDirectoryLock(directory)) {
             LocalDisk disk = LocalDisk.open(directory);
             // Two empty nodes would outvote the one that has the group's data.
-            if (!DiskSeals.isFormatted(disk)) {
+            if (!DiskTrust.isFormatted(disk)) {
                 throw new IOException("cannot trust " + config.id() + ": " + directory + " holds no data of this node."
                         + " Move its data directory there, or start it empty without this command.");
             }
             if (config.id().role() == NodeId.Role.HUB) {
                 // Its allowances come from other nodes too, so they may be ahead of every restored Raft log.
-                DirectoryReplica.deleteFiles(disk, config.settings().shardCount());
+                AllowanceReplica.deleteFiles(disk, config.settings().shardCount());
                 RestoreMarker.write(disk, System.currentTimeMillis());
             }
-            sealer.sealDisk(disk, config.id());
+            trustWriter.markTrusted(disk, config.id());
         }
     }
 }

@@ -1,7 +1,7 @@
 package com.valmere.escrow.store;
 
 import com.valmere.escrow.protocol.RecordedOperation;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.history.HistorySource;
 import com.valmere.escrow.store.log.LogReader;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -30,8 +30,10 @@ final class LogHistory implements HistorySource {
 
     @Override
     public long skipGap(long position) {
-        StoreSeed seed = stateMachine.getState().getSeed();
-        return position >= seed.getArchivedPosition() ? Math.max(position, seed.getPosition()) : position;
+        RestartPoint restartPoint = stateMachine.getState().getRestartPoint();
+        return position >= restartPoint.getArchivedPosition()
+                ? Math.max(position, restartPoint.getPosition())
+                : position;
     }
 
     @Override

@@ -15,7 +15,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.http.Routes;
-import com.valmere.escrow.store.allowances.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.api.AuditEndpoints;
 import com.valmere.escrow.store.api.StoreApi;
 import com.valmere.escrow.store.history.HistoryUploader;
@@ -73,7 +73,7 @@ public final class StoreNode implements Node {
                 new BacklogSummarizer(context, settings.reports()),
                 new Gateways(context, homeHub),
                 new Leases(context.loop(), context.shardCount()),
-                new AllowanceDirectory(context),
+                new AllowanceTable(context),
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()),
                 new Rpc<>(context, Channel.UPLINK, Empty.parser(), Empty.parser()));
         this.uplinkMonitor = new UplinkMonitor(context, replica, linkResources);
@@ -110,7 +110,7 @@ public final class StoreNode implements Node {
         context.network().addDisconnectListener(gateways::handleDisconnect);
         node.uplinkMonitor.start();
         ClockMonitor.start(context, node.replica, gateways);
-        node.linkResources.directory().start(node.replica, gateways::getGateway);
+        node.linkResources.allowances().start(node.replica, gateways::getGateway);
         node.statistics.start();
         node.registerGauges();
         context.loop().scheduleRepeatedly(PREPARATION_INTERVAL_MS, node::prepareReconnection);
@@ -173,8 +173,8 @@ public final class StoreNode implements Node {
             context.loop().execute(this::handleLeadershipChange);
         }
         if (stateMachine.hasState()) {
-            linkResources.directory().discardIfOlderThan(getState().getSeed());
-            preservedLogs.deleteSalvagedLogs(getState().getSeed());
+            linkResources.allowances().discardIfOlderThan(getState().getRestartPoint());
+            preservedLogs.deleteSalvagedLogs(getState().getRestartPoint());
             linkResources.summarizer().discardSummaries();
             uploader.getBlocks().discardAllBlocks();
             statistics.resetCounts();
@@ -206,7 +206,8 @@ public final class StoreNode implements Node {
     }
 
     private long getBacklogStartPosition() {
-        return Math.max(getState().getArchivedPosition(), getState().getSeed().getPosition());
+        return Math.max(
+                getState().getArchivedPosition(), getState().getRestartPoint().getPosition());
     }
 
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

@@ -45,7 +45,7 @@ public final class Audit {
      * Has the ledger record what the lost operations of rebuilt stores did, which is whatever the history does not
      * explain. It changes no balance, and does nothing without such a gap. Returns whether a hub could be audited.
      */
-    public static boolean bookGaps(HubClient hubs) {
+    public static boolean recordGapAdjustments(HubClient hubs) {
         return new Audit(hubs, null)
                 .requestHubAudits("book_gaps=1&delay_ms=" + RETRY_DELAY_MS).stream()
                         .anyMatch(audit -> audit.error() == null);

@@ -25,7 +25,7 @@ import java.util.function.IntPredicate;
 /**
  * Brings every operation on a store's surviving logs into the history and the ledger, once, and starts the store's next
  * generation. It persists no state, so it can be interrupted and repeated at any point. No sale can be lost: a store
- * adopts a seed, and a node deletes a preserved log, only if that seed names the log as salvaged.
+ * adopts a restart point, and a node deletes a preserved log, only if that restart point names the log as salvaged.
  */
 public final class Salvage {
     /** Reads the first page of one log after a position. */
@@ -160,7 +160,7 @@ public final class Salvage {
     }
 
     private List<String> salvageRunningStore(int store, List<StoppedLog> stoppedLogs) {
-        // The seed of an interrupted salvage may restart the store after its fence.
+        // The restart point of an interrupted salvage may restart the store after its fence.
         waitForStore(store, "stop recording", _ -> fenceStore(store) && client.tryCloseHistory(store));
         Map<String, PageReader> readerByName = new LinkedHashMap<>();
         readerByName.put(
@@ -228,7 +228,7 @@ public final class Salvage {
                 .forEach(identity -> progressListener.accept("Store " + store + ": left out till " + identity.till()
                         + ", sequence " + identity.sequence() + "."));
         unverifiedLogs.add(isCurrent ? "the log of store " + store : name);
-        // The store restarts only if the seed lists its log as salvaged.
+        // The store restarts only if the restart point lists its log as salvaged.
         return isCurrent ? Optional.of(page.logId()) : Optional.empty();
     }
 

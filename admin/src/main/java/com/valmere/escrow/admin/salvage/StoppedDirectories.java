@@ -1,7 +1,7 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.FileTrees;
-import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
@@ -49,8 +49,8 @@ public final class StoppedDirectories implements Closeable {
     public void addDirectory(Path dataDirectory) throws IOException {
         Path copy = copyDirectory(dataDirectory.toRealPath());
         Disk disk = LocalDisk.open(copy);
-        NodeId owner = DiskSeals.findOwner(disk);
-        if (owner == null && DiskSeals.isFormatted(disk)) {
+        NodeId owner = DiskTrust.findOwner(disk);
+        if (owner == null && DiskTrust.isFormatted(disk)) {
             owner = parseOwner(dataDirectory);
         }
         if (owner == null || owner.role() != NodeId.Role.STORE) {

@@ -12,7 +12,7 @@ import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.LocalNetwork;
 import com.valmere.escrow.localcluster.TemporaryCluster;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.Timeouts;
 import java.io.IOException;
@@ -38,12 +38,12 @@ public final class Demo {
     private final Narrator narrator;
     private final LocalCluster cluster;
     private final DeploymentClient client;
-    private final StandInSupplier supplier;
+    private final StubSupplier supplier;
     private final HubClient hubs;
     private final Till firstTill;
     private final Till secondTill;
 
-    private Demo(Narrator narrator, LocalCluster cluster, DeploymentClient client, StandInSupplier supplier) {
+    private Demo(Narrator narrator, LocalCluster cluster, DeploymentClient client, StubSupplier supplier) {
         this.narrator = narrator;
         this.cluster = cluster;
         this.client = client;
@@ -61,7 +61,7 @@ public final class Demo {
         Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
         Path chargeFile = Files.createTempFile(temporaryDirectory, "escrow-demo-", ".jsonl");
         chargeFile.toFile().deleteOnExit();
-        try (StandInSupplier supplier = StandInSupplier.start(0, chargeFile, true);
+        try (StubSupplier supplier = StubSupplier.start(0, chargeFile, true);
                 TemporaryCluster chain =
                         new TemporaryCluster(temporaryDirectory, createSettings(supplier), LocalNetwork::ofBasePort);
                 DeploymentClient client = chain.getCluster().openClient()) {
@@ -70,7 +70,7 @@ public final class Demo {
         output.println("\nThe chain is stopped. To start one that stays: escrow cluster up --dir /tmp/chain");
     }
 
-    private static ChainSettings createSettings(StandInSupplier supplier) {
+    private static ChainSettings createSettings(StubSupplier supplier) {
         Timeouts defaults = Timeouts.DEFAULT;
         Timeouts timeouts = new Timeouts(
                 defaults.reportIntervalMs(),
@@ -143,9 +143,8 @@ public final class Demo {
         printExpectedResponse("Sell one more", firstTill.sellItem(SKU, 1), 409);
         printExpectedResponse(
                 "Issue a gift card", firstTill.postOperation("/v1/gift-cards", Map.of("amount", 5_000)), 409);
-        supplier.setBehavior(_ -> supplier.listCharges().isEmpty()
-                ? StandInSupplier.Behavior.LOSE_REPLY
-                : StandInSupplier.Behavior.ACCEPT);
+        supplier.setBehavior(_ ->
+                supplier.listCharges().isEmpty() ? StubSupplier.Behavior.LOSE_REPLY : StubSupplier.Behavior.ACCEPT);
         printExpectedResponse(
                 "Charge a supplier",
                 firstTill.postOperation("/v1/supplier-charges", Map.of("supplier", "roastery", "amount", 90_000)),

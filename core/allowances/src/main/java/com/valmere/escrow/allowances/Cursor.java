@@ -3,12 +3,12 @@ package com.valmere.escrow.allowances;
 import com.valmere.escrow.allowances.wire.PageRequest;
 
 /**
- * How much of one shard's directory a node has: everything up to {@code ledgerIndex}, and of the next segment the keys
- * up to {@code afterKey}.
+ * How much of one shard's allowance table a node has: everything up to {@code ledgerIndex}, and of the next segment the
+ * keys up to {@code afterKey}.
  *
  * <p>The pages of that segment may come from different segments of different servers, as long as each covers the
  * changes just after {@code ledgerIndex}. So a transfer never restarts because a link flapped or a server merged its
- * files. An allowance may then be newer than the directory's index says, but never older.
+ * files. An allowance may then be newer than the allowance table's index says, but never older.
  *
  * @param isFull whether the unfinished segment is a full one; only pages of the same kind can continue it
  * @param pendingIndex the index that finishing it reaches: the least of its pages'

@@ -38,17 +38,17 @@ public final class Page {
 
     public static Page parse(ByteString frame) throws InvalidProtocolBufferException {
         if (frame.size() < HEADER_SIZE_BYTES || frame.size() > HEADER_SIZE_BYTES + MAX_BODY_SIZE_BYTES) {
-            throw new InvalidProtocolBufferException("a directory page cannot have " + frame.size() + " bytes");
+            throw new InvalidProtocolBufferException("an allowance page cannot have " + frame.size() + " bytes");
         }
         ByteBuffer header = frame.substring(0, HEADER_SIZE_BYTES).asReadOnlyByteBuffer();
         ByteString bytes = frame.substring(HEADER_SIZE_BYTES);
         if (header.getInt() != bytes.size() || header.getInt() != computeChecksum(bytes)) {
-            throw new InvalidProtocolBufferException("a directory page fails its checksum");
+            throw new InvalidProtocolBufferException("an allowance page fails its checksum");
         }
         PageBody body = PageBody.parseFrom(bytes);
         if (body.getVersion() != VERSION || !isWellFormed(body)) {
             throw new InvalidProtocolBufferException(
-                    "a directory page of version " + body.getVersion() + " is unreadable");
+                    "an allowance page of version " + body.getVersion() + " is unreadable");
         }
         return new Page(frame, body);
     }

@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The files of one shard's directory: pages are appended to the newest, and older ones are merged. One thread at a time.
+ * The files of one shard's allowance table: pages are appended to the newest, and older ones are merged. One thread at
+ * a time.
  *
  * <p>Only a sealed file is synced, so a power loss costs the last seconds of changes, which are fetched again. After any
  * damage, {@link #load} keeps the longest intact prefix of the segments.

@@ -7,7 +7,7 @@ import java.util.SequencedMap;
 
 /**
  * Limits the rate at which a node sends pages, and serves the clients that wait in order. After a storm every store needs most of
- * the directory again, which would otherwise starve reports and history. Confined to the event loop.
+ * the allowance table again, which would otherwise starve reports and history. Confined to the event loop.
  */
 final class SendBudget {
     private static final long MAX_BURST_MS = 50;

@@ -2,7 +2,7 @@ package com.valmere.escrow.allowances;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.allowances.wire.DirectoryMessage;
+import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.allowances.wire.PageRequest;
 import com.valmere.escrow.allowances.wire.PageResponse;
 import com.valmere.escrow.runtime.Channel;
@@ -32,7 +32,7 @@ public final class Subscription {
     public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
 
     private final NodeContext context;
-    private final DirectoryReplica replica;
+    private final AllowanceReplica replica;
     private final int firstShard;
     private final int lastShard;
     private final Supplier<Sources> sources;
@@ -40,7 +40,7 @@ public final class Subscription {
     private boolean isWriting;
 
     Subscription(
-            NodeContext context, DirectoryReplica replica, int firstShard, int lastShard, Supplier<Sources> sources) {
+            NodeContext context, AllowanceReplica replica, int firstShard, int lastShard, Supplier<Sources> sources) {
         this.context = context;
         this.replica = replica;
         this.firstShard = firstShard;
@@ -113,8 +113,8 @@ public final class Subscription {
         context.network()
                 .send(
                         server,
-                        Channel.DIRECTORY,
-                        DirectoryMessage.newBuilder()
+                        Channel.ALLOWANCES,
+                        AllowanceMessage.newBuilder()
                                 .setRequest(request)
                                 .build()
                                 .toByteString());

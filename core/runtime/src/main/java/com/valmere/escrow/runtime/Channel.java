@@ -46,8 +46,8 @@ public enum Channel {
     ARCHIVE(9, Scope.ANY, true),
     /** History reads, between hub nodes. */
     HISTORY(10, Scope.HUBS, true),
-    /** The roaming allowance directory. */
-    DIRECTORY(11, Scope.ANY, true);
+    /** The roaming allowance table. */
+    ALLOWANCES(11, Scope.ANY, true);
 
     /** Which nodes may use a channel. The network drops any other message. */
     public enum Scope {

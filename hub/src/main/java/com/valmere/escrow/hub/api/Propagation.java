@@ -59,7 +59,7 @@ final class Propagation {
         return router.listLinks(shard)
                 .thenCompose(start -> pollUntilZero(
                         () -> countStoresBehindDirectives(shard, start.getLedgerIndex())
-                                .thenCombine(countStoresBehindDirectory(shard, start), Math::max),
+                                .thenCombine(countStoresWithStaleAllowances(shard, start), Math::max),
                         deadlineMs));
     }
 
@@ -69,10 +69,10 @@ final class Propagation {
         return router.query(shard, query, false).thenApply(result -> result.getLaggingStoreCount());
     }
 
-    private CompletableFuture<Integer> countStoresBehindDirectory(int shard, LinkList start) {
+    private CompletableFuture<Integer> countStoresWithStaleAllowances(int shard, LinkList start) {
         return router.listLinks(shard).thenApply(current -> (int) current.getLinksList().stream()
                 .filter(link -> link.getMode() != SessionMode.SESSION_MODE_PARTITIONED)
-                .filter(link -> link.getDirectoryIndex() < start.getAllowanceChangeIndex())
+                .filter(link -> link.getAllowanceIndex() < start.getAllowanceChangeIndex())
                 .count());
     }
 

@@ -19,7 +19,7 @@ import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.json.Field;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -233,9 +233,9 @@ final class StoreEndpoints {
         long position = request.getIntegerParameter("position", 0, MAX_POSITION, -1);
         return readStore(request)
                 .thenCompose(store -> {
-                    StoreSeed.Builder next = position < 0
-                            ? Generations.createNextSeed(store.archivedPosition(), store.epoch())
-                            : Generations.createNextSeed(position, store.epoch() - 1);
+                    RestartPoint.Builder next = position < 0
+                            ? Generations.createNextRestartPoint(store.archivedPosition(), store.epoch())
+                            : Generations.createNextRestartPoint(position, store.epoch() - 1);
                     SessionEpoch.Builder fence =
                             SessionEpoch.newBuilder().setStore(store.store()).setEpoch(next.getEpoch());
                     return shards.submitAll(LedgerCommand.newBuilder().setFenceStore(fence));

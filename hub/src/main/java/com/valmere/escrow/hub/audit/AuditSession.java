@@ -159,14 +159,14 @@ public final class AuditSession {
         LedgerView ledger = getView();
         return collectSums()
                 .thenCompose(sums -> loop.runInBackground(() -> new LedgerComparison(ledger, sums)))
-                .thenCompose(comparison -> bookGaps(
+                .thenCompose(comparison -> recordGapAdjustments(
                                 options.getBooksGaps() ? comparison.createBooking() : BookGaps.getDefaultInstance())
                         .thenApply(_ -> AuditResponse.newBuilder()
                                 .setShardAudit(comparison.getResult())
                                 .build()));
     }
 
-    private CompletableFuture<AuditResponse> bookGaps(BookGaps booking) {
+    private CompletableFuture<AuditResponse> recordGapAdjustments(BookGaps booking) {
         return booking.getFirstIndex() == booking.getEndIndex()
                 ? CompletableFuture.completedFuture(DONE)
                 : submitCommand(LedgerCommand.newBuilder().setBookGaps(booking));

@@ -9,7 +9,7 @@ import com.valmere.escrow.hub.wire.SumPage;
 import com.valmere.escrow.hub.wire.SumPage.Kind;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -67,14 +67,14 @@ final class LedgerComparison {
 
     private List<StoreRebuild> listUnbookedRebuilds() {
         return rebuilds.getRebuildsList().subList(rebuilds.getBookedCount(), rebuilds.getRebuildsCount()).stream()
-                .filter(rebuild -> rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
+                .filter(rebuild -> rebuild.getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NEW_NODES
                         || hasLostOperations(rebuild))
                 .toList();
     }
 
     /** Returns whether the shard may have merged operations that the history lacks: later ones, or another branch's. */
     private static boolean hasLostOperations(StoreRebuild rebuild) {
-        return rebuild.getReportedPosition() > rebuild.getSeed().getArchivedPosition()
+        return rebuild.getReportedPosition() > rebuild.getRestartPoint().getArchivedPosition()
                 || rebuild.getHasOtherBranch()
                 || rebuild.getChangesGaps();
     }

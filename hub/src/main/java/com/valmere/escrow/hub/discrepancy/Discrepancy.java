@@ -11,7 +11,7 @@ import com.valmere.escrow.hub.wire.StoreDivergence;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationType;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -166,21 +166,21 @@ sealed interface Discrepancy {
 
         /** A store that kept its disks has a gap only if the shard has merged events that no surviving log holds. */
         private static boolean hasGap(StoreRebuild rebuild) {
-            return rebuild.getSeed().getTarget() == StoreSeed.Target.TARGET_NEW_NODES
+            return rebuild.getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NEW_NODES
                     || (!rebuild.getIsGapFilled()
                             && (rebuild.getHasOtherBranch()
                                     || rebuild.getReportedPosition()
-                                            > rebuild.getSeed().getArchivedPosition()));
+                                            > rebuild.getRestartPoint().getArchivedPosition()));
         }
 
         private static HistoryGap of(StoreRebuild rebuild, boolean isBooked) {
-            long archivedPosition = rebuild.getSeed().getArchivedPosition();
+            long archivedPosition = rebuild.getRestartPoint().getArchivedPosition();
             return new HistoryGap(
                     "history_gap",
                     rebuild.getStore(),
                     archivedPosition,
                     Math.max(archivedPosition, rebuild.getReportedPosition()),
-                    rebuild.getSeed().getPosition(),
+                    rebuild.getRestartPoint().getPosition(),
                     isBooked,
                     Instant.ofEpochMilli(rebuild.getRecordedAtMs()).toString());
         }

@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.discrepancy;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Waits until this node's archive holds what the ledger has merged of its stores. Confined to the event loop. */
 public record MergedHistoryBarrier(
-        NodeContext context, LedgerClient ledger, ArchiveStorage storage, SourceDirectory sources) {
+        NodeContext context, LedgerClient ledger, ArchiveStorage storage, SourcePositions sources) {
     private static final long CATCH_UP_TIMEOUT_MS = 2_500;
 
     /** Fails if the archive does not get there in time, except for history that only a partitioned store has. */

@@ -18,7 +18,7 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
@@ -120,9 +120,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         if (!session.getFragments().getReports().isEmpty()) {
             reply.setStagedFragment(session.getFragments().getLastFragment());
         }
-        StoreSeed seed = shard.rebuilds.findSeed(session);
-        if (seed != null) {
-            reply.setSeed(seed);
+        RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
+        if (restartPoint != null) {
+            reply.setRestartPoint(restartPoint);
         }
         int sizeBytes = 0;
         for (PendingDirective pending : session.getDirectives().getPending()) {

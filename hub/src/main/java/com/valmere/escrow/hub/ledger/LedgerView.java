@@ -9,7 +9,7 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.Checkpoint;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.SliceDigest;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -67,9 +67,9 @@ public final class LedgerView implements AutoCloseable {
         sessions.forEach(session -> mergedPositions[session.getStore()] = session.getMergedPosition());
         for (Session session : sessions) {
             // Until a rebuilt store runs, no node can supply the empty block that covers its gap.
-            StoreSeed seed = shard.rebuilds.findSeed(session);
-            if (seed != null) {
-                mergedPositions[session.getStore()] = seed.getArchivedPosition();
+            RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
+            if (restartPoint != null) {
+                mergedPositions[session.getStore()] = restartPoint.getArchivedPosition();
             }
             DirectiveQueue directives = session.getDirectives();
             if (directives.getPending().isEmpty() && !session.isRetired()) {

@@ -171,7 +171,7 @@ final class Shard {
             case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings.isVersion1());
             case STAGE_SALVAGE -> rebuilds.stageSalvage(command.getStageSalvage());
             case APPEND_MERGE_RECORDS -> rebuilds.appendMergeRecords(command.getAppendMergeRecords());
-            case BOOK_GAPS -> rebuilds.bookGaps(command.getBookGaps());
+            case BOOK_GAPS -> rebuilds.recordGapAdjustments(command.getBookGaps());
             case ADD_CHECKPOINT_PART -> checkpoints.addPart(command.getAddCheckpointPart());
             case IMPORT_ITEMS -> itemCommands.importItems(command.getImportItems(), command.getFencingToken());
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());

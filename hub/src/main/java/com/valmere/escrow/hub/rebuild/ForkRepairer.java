@@ -3,7 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.archive.transfer.Downloader;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.OperationPositions;
@@ -55,7 +55,7 @@ record ForkRepairer(
         Stream<CompletableFuture<Block>> peerBlocks = context.id().getGroupMembers().stream()
                 .filter(node -> !node.equals(context.id()))
                 .map(node -> downloader.fetchBlock(
-                        new SourceDirectory.Source(node, extent.lastPosition()),
+                        new SourcePositions.Source(node, extent.lastPosition()),
                         extent.store(),
                         extent.afterPosition()));
         return Futures.awaitAll(Stream.concat(

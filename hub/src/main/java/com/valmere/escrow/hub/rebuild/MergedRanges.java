@@ -51,7 +51,8 @@ final class MergedRanges {
 
     private static MergedRange convertRebuild(StoreRebuild rebuild) {
         long afterPosition = Generations.getGenerationStart(rebuild.getReportedPosition());
-        long archivedPosition = Math.max(afterPosition, rebuild.getSeed().getArchivedPosition());
+        long archivedPosition =
+                Math.max(afterPosition, rebuild.getRestartPoint().getArchivedPosition());
         return MergedRange.newBuilder()
                 .setAfterPosition(afterPosition)
                 .setLastPosition(Math.max(rebuild.getReportedPosition(), archivedPosition))

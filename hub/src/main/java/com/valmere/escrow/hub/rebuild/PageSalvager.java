@@ -13,7 +13,7 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.LogPage;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -82,9 +82,10 @@ record PageSalvager(
     /** Returns whether the same merge has closed the store's history at every shard. */
     static boolean isMerged(List<MergedBranches> shards) {
         return shards.stream()
-                .allMatch(shard -> shard.getUnusedRebuild().getSeed().getTarget() == StoreSeed.Target.TARGET_NONE
-                        && shard.getSession().getCursor()
-                                == shards.getFirst().getSession().getCursor());
+                .allMatch(shard ->
+                        shard.getUnusedRebuild().getRestartPoint().getTarget() == RestartPoint.Target.TARGET_NONE
+                                && shard.getSession().getCursor()
+                                        == shards.getFirst().getSession().getCursor());
     }
 
     private CompletableFuture<List<MergedBranches>> readMergedBranches(int store) {

@@ -15,7 +15,7 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.EventStamp;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,8 +54,8 @@ final class RebuildCommands {
         }
     }
 
-    /** Returns the results in shard order. {@code seed} lacks its tills. */
-    List<ShardReconciler.Result> readHistory(StoreSeed seed) throws IOException {
+    /** Returns the results in shard order. {@code restartPoint} lacks its tills. */
+    List<ShardReconciler.Result> readHistory(RestartPoint restartPoint) throws IOException {
         ArchiveStorage storage = history.storage();
         List<Extent> extents = history.extents();
         for (Extent extent : extents.subList(findFirstUnreportedIndex(storage, extents), extents.size())) {
@@ -64,11 +64,11 @@ final class RebuildCommands {
         reconcilers.forEach(ShardReconciler::removeSupersededOperations);
         List<Line> stock = counts.computeStock(storage, extents);
         reports.forEach(report -> report.addCount(stock));
-        StoreSeed.Builder fullSeed = seed.toBuilder()
+        RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder()
                 .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
-        if (seed.getTarget() != StoreSeed.Target.TARGET_NONE) {
-            fullSeed.addAllVoidedIdentities(UnmatchedVoids.findVoidedIdentities(storage, extents));
+        if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
+            fullRestartPoint.addAllVoidedIdentities(UnmatchedVoids.findVoidedIdentities(storage, extents));
         }
         int store = shards.getFirst().getSession().getStore();
         HistoryDigest wholeRange = HistoryDigest.newBuilder()
@@ -85,7 +85,7 @@ final class RebuildCommands {
                         .get(index)
                         .finishRebuild(
                                 RebuildStore.newBuilder()
-                                        .setSeed(fullSeed)
+                                        .setRestartPoint(fullRestartPoint)
                                         .setHasOtherBranch(otherBranchIndexes.get(index)),
                                 mergedHistory))
                 .toList();

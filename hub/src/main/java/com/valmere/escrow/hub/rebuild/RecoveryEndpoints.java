@@ -7,7 +7,7 @@ import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.LogPage;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -43,10 +43,10 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
     }
 
     private CompletableFuture<HttpResponse> rebuildStore(HttpRequest request) {
-        StoreSeed.Target target = switch (request.getQueryParameter("resync")) {
-            case null -> StoreSeed.Target.TARGET_NEW_NODES;
-            case "merge" -> StoreSeed.Target.TARGET_NONE;
-            case "restart" -> StoreSeed.Target.TARGET_RUNNING_STORE;
+        RestartPoint.Target target = switch (request.getQueryParameter("resync")) {
+            case null -> RestartPoint.Target.TARGET_NEW_NODES;
+            case "merge" -> RestartPoint.Target.TARGET_NONE;
+            case "restart" -> RestartPoint.Target.TARGET_RUNNING_STORE;
             default -> throw Problem.ofInvalidField("resync", "must be \"merge\", \"restart\" or absent");
         };
         int store = QueryParameters.getStore(request);

@@ -14,7 +14,7 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.OperationPositions;
 import com.valmere.escrow.hub.wire.RenderedResponse;
 import com.valmere.escrow.protocol.wire.LogPage;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -93,11 +93,11 @@ public final class RecoveryService {
     }
 
     public CompletableFuture<RenderedResponse> rebuildStore(HistoryRequest request) {
-        StoreSeed seed = StoreSeed.newBuilder()
+        RestartPoint restartPoint = RestartPoint.newBuilder()
                 .setTarget(request.getRebuildTarget())
                 .addAllSalvagedLogIds(request.getSalvagedLogIdsList())
                 .build();
-        return runStep(request.getRebuildStore(), request, store -> rebuilder.rebuildStore(store, seed));
+        return runStep(request.getRebuildStore(), request, store -> rebuilder.rebuildStore(store, restartPoint));
     }
 
     public CompletableFuture<RenderedResponse> salvagePage(HistoryRequest request) {

@@ -88,7 +88,7 @@ final class ShardReconciler {
         // An earlier rebuild may have moved the cursor past history that was still in transfer.
         long previousPosition = shard.getRebuildsCount() == 0
                 ? 0
-                : shard.getRebuildsList().getLast().getSeed().getArchivedPosition();
+                : shard.getRebuildsList().getLast().getRestartPoint().getArchivedPosition();
         return history.findLastOperation(previousPosition, reportedRange.getAfterPosition())
                                 .getPosition()
                         > 0
@@ -130,7 +130,7 @@ final class ShardReconciler {
     /** @param mergedHistory has the store, the history's digest and its last operation */
     Result finishRebuild(RebuildStore.Builder command, MergedHistory mergedHistory) {
         command.setFinalReport(report.buildReport(
-                shard.getSession().getCursor(), command.getSeed().getPosition()));
+                shard.getSession().getCursor(), command.getRestartPoint().getPosition()));
         if (shard.getIsVersion1()) {
             return new Result(List.of(), command.clearHasOtherBranch().build());
         }

@@ -7,8 +7,8 @@ import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
-import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Ends a store's generation: every shard merges the rest of its archived history, and gets the seed from which the store
- * starts again. Repeating it is safe. Confined to the event loop.
+ * Ends a store's generation: every shard merges the rest of its archived history, and gets the restart point from which
+ * the store starts again. Repeating it is safe. Confined to the event loop.
  */
 record StoreRebuilder(
         NodeContext context,
@@ -30,15 +30,16 @@ record StoreRebuilder(
         ForkRepairer forks,
         PendingLineBooker pendingLines) {
 
-    /** @param partialSeed has the target and the salvaged logs */
-    CompletableFuture<RebuiltStore> rebuildStore(int store, StoreSeed partialSeed) {
+    /** @param partialRestartPoint has the target and the salvaged logs */
+    CompletableFuture<RebuiltStore> rebuildStore(int store, RestartPoint partialRestartPoint) {
         return sessions.readBranches(store).thenCompose(shards -> {
             shards.forEach(shard -> requirePartitioned(shard.getSession()));
             return repairForksIfClosed(store, shards)
                     .thenCompose(_ -> bookLinesIfRetired(store, shards))
                     .thenCompose(_ -> readAgreedPosition(store))
                     .thenCompose(archivedPosition -> sessions.readBranches(store)
-                            .thenCompose(current -> rebuildFrom(store, current, archivedPosition, partialSeed)));
+                            .thenCompose(
+                                    current -> rebuildFrom(store, current, archivedPosition, partialRestartPoint)));
         });
     }
 
@@ -79,15 +80,15 @@ record StoreRebuilder(
     }
 
     private CompletableFuture<RebuiltStore> rebuildFrom(
-            int store, List<MergedBranches> shards, long archivedPosition, StoreSeed partialSeed) {
+            int store, List<MergedBranches> shards, long archivedPosition, RestartPoint partialRestartPoint) {
         long mergedPosition = shards.stream()
                 .mapToLong(shard -> shard.getSession().getCursor())
                 .reduce(archivedPosition, Math::max);
         long epoch = shards.stream()
                 .mapToLong(shard -> shard.getSession().getEpoch())
                 .reduce(0, Math::max);
-        StoreSeed seed = Generations.createNextSeed(mergedPosition, epoch)
-                .mergeFrom(partialSeed)
+        RestartPoint restartPoint = Generations.createNextRestartPoint(mergedPosition, epoch)
+                .mergeFrom(partialRestartPoint)
                 .setArchivedPosition(archivedPosition)
                 .build();
         ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, archivedPosition));
@@ -95,10 +96,10 @@ record StoreRebuilder(
                         .mapToObj(index -> sessions.readRecords(index + 1, shards.get(index))))
                 .thenCompose(records -> context.loop()
                         .runInBackground(
-                                () -> new RebuildCommands(shards, records, history, digests).readHistory(seed)))
+                                () -> new RebuildCommands(shards, records, history, digests).readHistory(restartPoint)))
                 .thenCompose(results -> Futures.awaitAll(IntStream.range(0, shards.size())
                         .mapToObj(index -> submitResult(index + 1, shards.get(index), results.get(index)))))
-                .thenApply(_ -> new RebuiltStore(store, archivedPosition, mergedPosition, seed.getPosition()));
+                .thenApply(_ -> new RebuiltStore(store, archivedPosition, mergedPosition, restartPoint.getPosition()));
     }
 
     private CompletableFuture<Void> submitResult(int shard, MergedBranches branches, ShardReconciler.Result result) {

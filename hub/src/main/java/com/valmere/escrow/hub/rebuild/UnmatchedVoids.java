@@ -21,12 +21,12 @@ final class UnmatchedVoids {
     /** Block headers do not count these voids, so the search decodes all history in this window before the last operation. */
     private static final long WINDOW_MS = Duration.ofDays(1).toMillis();
 
-    /** Bounds the size of a seed. */
+    /** Bounds the size of a restart point. */
     private static final int MAX_IDENTITY_COUNT = 1_000;
 
     private UnmatchedVoids() {}
 
-    /** Returns the latest first. It omits a sequence up to its till's highest, which a seed expires anyway. */
+    /** Returns the latest first. It omits a sequence up to its till's highest, which a restart point expires anyway. */
     static List<VoidedIdentity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
         List<BlockHeader> headers = storage.readHeaders(extents);
         Map<String, Long> highestSequenceByTill = Block.listHighestSequences(headers).stream()

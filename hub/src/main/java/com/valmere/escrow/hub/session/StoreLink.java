@@ -40,7 +40,7 @@ final class StoreLink {
     private long lastReportAtMs;
     private long borrowDeadlineMs;
     private long reportedPosition;
-    private long directoryIndex;
+    private long allowanceIndex;
 
     StoreLink(int store, DirectiveWindow window, long nowMs) {
         this.store = store;
@@ -73,7 +73,7 @@ final class StoreLink {
         lastReportAtMs = nowMs;
         silenceTimerStartMs = nowMs;
         reportedPosition = Math.max(reportedPosition, report.getEndPosition());
-        directoryIndex = report.getDirectoryIndex();
+        allowanceIndex = report.getAllowanceIndex();
         if (report.getBorrowsCount() > 0) {
             markBorrowing(nowMs + borrowTimeoutMs);
         }
@@ -114,7 +114,7 @@ final class StoreLink {
                 .setSilenceMs(nowMs - lastReportAtMs)
                 .setGatewayHub(route == null ? 0 : route.gateway().replica())
                 .setReportedPosition(Math.max(reportedPosition, session.getCursor()))
-                .setDirectoryIndex(directoryIndex)
+                .setAllowanceIndex(allowanceIndex)
                 .build();
     }
 }

@@ -186,14 +186,14 @@ class HubApiTest {
     }
 
     @Test
-    void propagationCountsAStoreWhoseAllowanceDirectoryLags() {
-        stores.getFirst().directoryIndex = 0;
+    void propagationCountsAStoreWhoseAllowanceTableLags() {
+        stores.getFirst().allowanceIndex = 0;
         simulator.runFor(1_000);
         hubs.send("POST", "/v1/imports/accounts", "{'rows':[{'account':'1','points':50}]}");
 
         assertThat(hubs.get("/v1/propagation?timeout_ms=1000").getLong("lagging_store_count"))
                 .isEqualTo(1);
-        stores.getFirst().directoryIndex = Long.MAX_VALUE;
+        stores.getFirst().allowanceIndex = Long.MAX_VALUE;
         assertThat(hubs.get("/v1/propagation?timeout_ms=1000").getLong("lagging_store_count"))
                 .isZero();
     }

@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The requests that the stand-in supplier has run: one JSON object a line, fsynced. Not thread-safe. */
+/** The requests that the stub supplier has run: one JSON object a line, fsynced. Not thread-safe. */
 public final class ChargeRecord implements Closeable {
     public record Charge(String idempotencyKey, JsonNode body) {}
 

@@ -137,7 +137,7 @@ final class TruncatedRequests {
     private static boolean isRepeatable(StoreCommand command, StoreState state) {
         EncodedRequest request = command.getAttempt().getRequest();
         return request.getType() != EncodedRequest.Type.TYPE_COUNT
-                && command.getSeedPosition() == state.getSeed().getPosition()
+                && command.getRestartPosition() == state.getRestartPoint().getPosition()
                 && command.getAttempt().getUnknownSkusCount() == 0
                 && RequestCodec.decodeLines(request).stream()
                         .allMatch(line -> Keys.getItemIndex(line.itemKey(), state.getShardCount())

@@ -1,6 +1,6 @@
 package com.valmere.escrow.store.leader;
 
-import com.valmere.escrow.store.allowances.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.state.Result;
@@ -10,11 +10,11 @@ import com.valmere.escrow.store.wire.StoreCommand;
 import java.util.concurrent.CompletableFuture;
 
 /** Commits an attempt, with what only the leader knows: whether a lease has lapsed, and the roaming allowance. */
-record AttemptSubmitter(StoreState state, Committer committer, HubLink link, AllowanceDirectory directory) {
+record AttemptSubmitter(StoreState state, Committer committer, HubLink link, AllowanceTable allowances) {
     CompletableFuture<Result> submitAttempt(Attempt attempt) {
         link.expireLeases();
         return committer.submitCommand(StoreCommand.newBuilder()
-                .setSeedPosition(state.getSeed().getPosition())
+                .setRestartPosition(state.getRestartPoint().getPosition())
                 .setAttempt(addAllowance(attempt)));
     }
 
@@ -24,8 +24,8 @@ record AttemptSubmitter(StoreState state, Committer committer, HubLink link, All
             return attempt;
         }
         return attempt.toBuilder()
-                .setAllowance(directory.getAllowance(accountKey))
-                .setDirectoryIndex(directory.getLedgerIndex(state.getShard(accountKey)))
+                .setAllowance(allowances.getAllowance(accountKey))
+                .setAllowanceIndex(allowances.getLedgerIndex(state.getShard(accountKey)))
                 .build();
     }
 }

@@ -29,7 +29,7 @@ public final class Leader {
         this.committer = new Committer(context.loop(), replica, state);
         this.waitingIntents = new WaitingIntents(context);
         this.link = new HubLink(context, state, committer, resources, waitingIntents::handleDecision, leaseListener);
-        AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.directory());
+        AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.allowances());
         this.waitingSales = new WaitingSales(context.loop(), submitter, link.getBorrows());
         Responses responses = new Responses(context.id().group(), state.getCatalog());
         this.writes = new TillWrites(
@@ -39,7 +39,7 @@ public final class Leader {
                 state,
                 committer,
                 link,
-                resources.directory(),
+                resources.allowances(),
                 responses,
                 parser.createParser(state.getCatalog()));
     }

@@ -13,7 +13,7 @@ import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
-import com.valmere.escrow.store.allowances.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.Committer;
 import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.state.Catalog;
@@ -49,7 +49,7 @@ public final class TillReads {
     private final StoreState state;
     private final Committer committer;
     private final HubLink link;
-    private final AllowanceDirectory directory;
+    private final AllowanceTable allowances;
     private final Responses responses;
     private final OperationParser parser;
 
@@ -58,14 +58,14 @@ public final class TillReads {
             StoreState state,
             Committer committer,
             HubLink link,
-            AllowanceDirectory directory,
+            AllowanceTable allowances,
             Responses responses,
             OperationParser parser) {
         this.id = id;
         this.state = state;
         this.committer = committer;
         this.link = link;
-        this.directory = directory;
+        this.allowances = allowances;
         this.responses = responses;
         this.parser = parser;
     }
@@ -146,7 +146,7 @@ public final class TillReads {
                 origin.equals(id),
                 link.getMode().getApiName(),
                 state.getLog().getPosition(),
-                state.isSealed()));
+                state.isLogFinal()));
     }
 
     public CompletableFuture<HttpResponse> getAccount(String account) {
@@ -210,7 +210,7 @@ public final class TillReads {
     }
 
     private long getPartitionedPoints(long accountKey) {
-        long allowance = directory.getAllowance(accountKey);
-        return state.getPartitionedPoints(accountKey, allowance, directory.getLedgerIndex(state.getShard(accountKey)));
+        long allowance = allowances.getAllowance(accountKey);
+        return state.getPartitionedPoints(accountKey, allowance, allowances.getLedgerIndex(state.getShard(accountKey)));
     }
 }

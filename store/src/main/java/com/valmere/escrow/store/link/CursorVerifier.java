@@ -49,13 +49,13 @@ public final class CursorVerifier {
             return true;
         }
         Session session = state.getSession(reply.getShard());
-        if (reply.getCursor() < state.getSeed().getPosition()) {
-            // The shard was restored from a backup that precedes the seed. Only its fence is valid.
+        if (reply.getCursor() < state.getRestartPoint().getPosition()) {
+            // The shard was restored from a backup that precedes the restart point. Only its fence is valid.
             return reply.getEpoch() > session.getEpoch();
         }
         if (reply.getCursor() > state.getLog().getPosition()) {
-            // New nodes have recorded nothing, and the seed for a superseded store follows its whole log.
-            if (!state.hasConnected() || (state.isSuperseded() && reply.hasSeed())) {
+            // New nodes have recorded nothing, and the restart point for a superseded store follows its whole log.
+            if (!state.hasConnected() || (state.isSuperseded() && reply.hasRestartPoint())) {
                 return true;
             }
         } else if (reply.getAppliedDirective() <= session.getAppliedDirective() || !state.hasConnected()) {
@@ -116,9 +116,10 @@ public final class CursorVerifier {
      */
     private boolean hasUnarchivedOperation(HistoryEnd end) throws IOException {
         LogReader reader = state.getLog().createReader();
-        // The hubs have confirmed this branch through the archived position, and a salvage everything before the seed.
+        // The hubs have confirmed this branch through the archived position, and a salvage everything before the
+        // restart point.
         long afterPosition = LongStream.of(
-                        state.getArchivedPosition(), state.getSeed().getPosition(), reader.getStartPosition())
+                        state.getArchivedPosition(), state.getRestartPoint().getPosition(), reader.getStartPosition())
                 .reduce(end.getEmptyAfterPosition(), Math::max);
         return !reader.readOperations(afterPosition, end.getPosition(), 1).isEmpty();
     }

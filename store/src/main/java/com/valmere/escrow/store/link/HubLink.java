@@ -6,8 +6,8 @@ import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
-import com.valmere.escrow.protocol.wire.StoreSeed;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -51,8 +51,8 @@ public final class HubLink {
         /** The last epoch in which the shard said that the claims are closed and the fence's directives applied. */
         long settledEpoch;
 
-        /** The epoch of the seed that the shard offers, or 0. */
-        long seedEpoch;
+        /** The epoch of the restart point that the shard offers, or 0. */
+        long restartEpoch;
 
         ShardLink(int shard) {
             this.shard = shard;
@@ -99,8 +99,8 @@ public final class HubLink {
         this.maxUnstagedEventCount = resources.reportSettings().maxUnstagedEventCount();
         this.cursorVerifier = new CursorVerifier(context, state, committer);
         this.reporter = new Reporter(context, state, committer, resources);
-        this.progress =
-                new ProgressRecorder(context.loop(), state, committer, reporter, resources.directory()::getLedgerIndex);
+        this.progress = new ProgressRecorder(
+                context.loop(), state, committer, reporter, resources.allowances()::getLedgerIndex);
         this.balances = new BalanceReader(context, state, reporter, resources);
         this.decisionListener = decisionListener;
         this.leaseListener = leaseListener;
@@ -257,10 +257,10 @@ public final class HubLink {
     }
 
     private void reconnectSession(ShardLink link, Reply reply, long leaseExpiryTimeMs) {
-        if (reply.hasSeed()
-                && reply.getSeed().getTarget() != StoreSeed.Target.TARGET_NONE
-                && state.acceptsSeed(reply.getSeed())) {
-            acceptSeed(link, reply.getSeed());
+        if (reply.hasRestartPoint()
+                && reply.getRestartPoint().getTarget() != RestartPoint.Target.TARGET_NONE
+                && state.acceptsRestartPoint(reply.getRestartPoint())) {
+            acceptRestartPoint(link, reply.getRestartPoint());
             return;
         }
         long position = state.getLog().getPosition();
@@ -321,11 +321,14 @@ public final class HubLink {
         }
     }
 
-    /** Commits the seed once every shard offers it, because only then is the hubs' part of the rebuild complete. */
-    private void acceptSeed(ShardLink link, StoreSeed seed) {
-        link.seedEpoch = seed.getEpoch();
-        if (links.stream().allMatch(other -> other.seedEpoch == seed.getEpoch())) {
-            committer.submitCommand(StoreCommand.newBuilder().setSeed(seed));
+    /**
+     * Commits the restart point once every shard offers it, because only then is the hubs' part of the rebuild
+     * complete.
+     */
+    private void acceptRestartPoint(ShardLink link, RestartPoint restartPoint) {
+        link.restartEpoch = restartPoint.getEpoch();
+        if (links.stream().allMatch(other -> other.restartEpoch == restartPoint.getEpoch())) {
+            committer.submitCommand(StoreCommand.newBuilder().setRestartPoint(restartPoint));
         }
     }
 

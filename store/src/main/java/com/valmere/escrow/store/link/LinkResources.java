@@ -4,7 +4,7 @@ import com.google.protobuf.Empty;
 import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.runtime.Rpc;
-import com.valmere.escrow.store.allowances.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceTable;
 
 /** The parts of the hub link that belong to the node, and outlive a term of leadership. */
 public record LinkResources(
@@ -12,6 +12,6 @@ public record LinkResources(
         BacklogSummarizer summarizer,
         Gateways gateways,
         Leases leases,
-        AllowanceDirectory directory,
+        AllowanceTable allowances,
         Rpc<BalanceRequest, BalanceResponse> balanceRpc,
         Rpc<Empty, Empty> uplinkRpc) {}

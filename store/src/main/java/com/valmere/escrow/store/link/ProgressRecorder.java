@@ -20,16 +20,16 @@ final class ProgressRecorder {
     /** An idle store still advances its retention clock. */
     private static final long IDLE_INTERVAL_MS = Duration.ofMinutes(30).toMillis();
 
-    /** Spending is forgotten this long after the leader's directory reflects it, when the followers' do too. */
-    private static final long DIRECTORY_LAG_MS = 30_000;
+    /** Spending is forgotten this long after the leader's allowance table reflects it, when the followers' do too. */
+    private static final long ALLOWANCE_LAG_MS = 30_000;
 
     private final EventLoop loop;
     private final StoreState state;
     private final Committer committer;
     private final Reporter reporter;
-    private final IntToLongFunction directoryIndexOfShard;
-    private long[] laggedDirectoryIndexes;
-    private long[] sampledDirectoryIndexes;
+    private final IntToLongFunction allowanceIndexOfShard;
+    private long[] laggedAllowanceIndexes;
+    private long[] sampledAllowanceIndexes;
     private long sampleTimeMs;
     private long commitTimeMs;
     private long archivedPosition;
@@ -39,14 +39,14 @@ final class ProgressRecorder {
             StoreState state,
             Committer committer,
             Reporter reporter,
-            IntToLongFunction directoryIndexOfShard) {
+            IntToLongFunction allowanceIndexOfShard) {
         this.loop = loop;
         this.state = state;
         this.committer = committer;
         this.reporter = reporter;
-        this.directoryIndexOfShard = directoryIndexOfShard;
-        this.laggedDirectoryIndexes = new long[state.getShardCount()];
-        this.sampledDirectoryIndexes = laggedDirectoryIndexes;
+        this.allowanceIndexOfShard = allowanceIndexOfShard;
+        this.laggedAllowanceIndexes = new long[state.getShardCount()];
+        this.sampledAllowanceIndexes = laggedAllowanceIndexes;
         this.sampleTimeMs = loop.getMonotonicTimeMs();
         this.commitTimeMs = sampleTimeMs;
         this.archivedPosition = state.getArchivedPosition();
@@ -62,11 +62,11 @@ final class ProgressRecorder {
 
     void recordProgressIfDue() {
         long nowMs = loop.getMonotonicTimeMs();
-        if (nowMs - sampleTimeMs >= DIRECTORY_LAG_MS) {
+        if (nowMs - sampleTimeMs >= ALLOWANCE_LAG_MS) {
             sampleTimeMs = nowMs;
-            laggedDirectoryIndexes = sampledDirectoryIndexes;
-            sampledDirectoryIndexes = new long[state.getShardCount()];
-            Arrays.setAll(sampledDirectoryIndexes, i -> directoryIndexOfShard.applyAsLong(i + 1));
+            laggedAllowanceIndexes = sampledAllowanceIndexes;
+            sampledAllowanceIndexes = new long[state.getShardCount()];
+            Arrays.setAll(sampledAllowanceIndexes, i -> allowanceIndexOfShard.applyAsLong(i + 1));
         }
         if (nowMs - commitTimeMs >= getIntervalMs()) {
             commitProgress();
@@ -88,7 +88,7 @@ final class ProgressRecorder {
                 return SPENDING_INTERVAL_MS;
             }
             hasAdvanced |= getMergedPosition(shard) > state.getSession(shard).getMergedPosition()
-                    || spending.hasMergedThrough(laggedDirectoryIndexes[shard - 1]);
+                    || spending.hasMergedThrough(laggedAllowanceIndexes[shard - 1]);
         }
         return hasAdvanced ? POSITION_INTERVAL_MS : IDLE_INTERVAL_MS;
     }
@@ -103,7 +103,7 @@ final class ProgressRecorder {
         for (int shard = 1; shard <= state.getShardCount(); shard++) {
             progress.addMergedPositions(getMergedPosition(shard))
                     .addLedgerIndexes(reporter.getWindow(shard).getLedgerIndex())
-                    .addDirectoryIndexes(laggedDirectoryIndexes[shard - 1]);
+                    .addAllowanceIndexes(laggedAllowanceIndexes[shard - 1]);
         }
         committer.submitCommand(StoreCommand.newBuilder().setProgress(progress));
     }

@@ -9,7 +9,7 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.store.allowances.AllowanceDirectory;
+import com.valmere.escrow.store.allowances.AllowanceTable;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
@@ -55,7 +55,7 @@ final class Reporter {
     private final Committer committer;
     private final Gateways gateways;
     private final ReportSettings settings;
-    private final AllowanceDirectory directory;
+    private final AllowanceTable allowances;
     private final Borrows borrows;
     private final ReportHedger hedger;
     private final SlowGatewayDetector slowGatewayDetector;
@@ -72,7 +72,7 @@ final class Reporter {
         this.committer = committer;
         this.gateways = resources.gateways();
         this.settings = resources.reportSettings();
-        this.directory = resources.directory();
+        this.allowances = resources.allowances();
         this.borrows = new Borrows(context, state, this::requestReport);
         this.hedger = new ReportHedger(context, committer::isStopped, gateways);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
@@ -350,7 +350,7 @@ final class Reporter {
                 .setStartPosition(stream.window.getNextStartPosition())
                 .setEndPosition(stream.window.getNextStartPosition())
                 .setBulkMarker(stream.bulkMarker)
-                .setDirectoryIndex(directory.getLedgerIndex(stream.shard));
+                .setAllowanceIndex(allowances.getLedgerIndex(stream.shard));
     }
 
     private void sendReports(List<Report.Builder> reports) {

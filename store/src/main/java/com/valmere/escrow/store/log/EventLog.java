@@ -1,7 +1,7 @@
 package com.valmere.escrow.store.log;
 
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
 import com.valmere.escrow.runtime.DiskFile;
@@ -149,13 +149,14 @@ public final class EventLog {
     }
 
     /**
-     * Moves the log to the seed's position, and counts the seed's identities as expired.
+     * Moves the log to the restart point's position, and counts the restart point's identities as expired.
      *
      * @param retainsOutcomes whether the records so far stay for their retention period, or expire at once
      * @param isDiverged whether the hubs are known to have events that this log lacks
      */
-    public void restartLog(StoreSeed seed, long retentionTimeMs, boolean retainsOutcomes, boolean isDiverged) {
-        if (retainsOutcomes && (isDiverged || seed.getArchivedPosition() != getPosition())) {
+    public void restartLog(
+            RestartPoint restartPoint, long retentionTimeMs, boolean retainsOutcomes, boolean isDiverged) {
+        if (retainsOutcomes && (isDiverged || restartPoint.getArchivedPosition() != getPosition())) {
             forkedPosition = getPosition();
         }
         try {
@@ -168,8 +169,8 @@ public final class EventLog {
         while (!retainsOutcomes && !sealedSegments.isEmpty()) {
             expireFirstSegment();
         }
-        activeSegment = new ActiveSegment(files, seed.getPosition());
-        for (TillRange till : seed.getTillsList()) {
+        activeSegment = new ActiveSegment(files, restartPoint.getPosition());
+        for (TillRange till : restartPoint.getTillsList()) {
             int stream = tills.addSequence(till.getTill(), StreamKind.OUTCOMES, till.getMaxSequence());
             tills.expireSequence(stream, till.getMaxSequence());
         }
@@ -192,10 +193,10 @@ public final class EventLog {
         return new LogReader(files, flushSegments());
     }
 
-    /** Returns whether the hubs that offer {@code seed} have salvaged this log through its last record. */
-    public boolean isSalvagedBy(StoreSeed seed) {
+    /** Returns whether the hubs that offer {@code restartPoint} have salvaged this log through its last record. */
+    public boolean isSalvagedBy(RestartPoint restartPoint) {
         try {
-            return seed.getSalvagedLogIdsList().contains(createReader().readLogId());
+            return restartPoint.getSalvagedLogIdsList().contains(createReader().readLogId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -76,7 +76,7 @@ public final class LogReader {
         return operations;
     }
 
-    /** Returns a text that identifies this log by its last record, for {@code StoreSeed.salvaged_log_ids}. */
+    /** Returns a text that identifies this log by its last record, for {@code RestartPoint.salvaged_log_ids}. */
     public String readLogId() throws IOException {
         return getEndPosition() + "-"
                 + Integer.toHexString(readStamp(getEndPosition())

@@ -1,7 +1,7 @@
 package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.protocol.wire.EventStamp;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import java.util.List;
@@ -38,14 +38,14 @@ public record LogSummary(
 
     static LogSummary of(StoreState state, List<EventStamp> stamps) {
         long startPosition = state.getLog().createReader().getStartPosition();
-        StoreSeed seed = state.getSeed();
+        RestartPoint restartPoint = state.getRestartPoint();
         return new LogSummary(
                 state.getLog().getPosition(),
                 startPosition,
-                startPosition == seed.getPosition() ? seed.getArchivedPosition() : startPosition,
+                startPosition == restartPoint.getPosition() ? restartPoint.getArchivedPosition() : startPosition,
                 state.hasConnected(),
                 state.isSuperseded(),
-                state.isSealed(),
+                state.isLogFinal(),
                 state.getDivergence().getLastPosition() > 0,
                 IntStream.rangeClosed(1, state.getShardCount())
                         .mapToObj(shard -> SessionSummary.of(state.getSession(shard)))

@@ -1,6 +1,6 @@
 package com.valmere.escrow.store.salvage;
 
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.log.LogSettings;
@@ -28,11 +28,14 @@ public final class PreservedLogs {
         this.settings = settings;
     }
 
-    /** Only a seed can delete a directory, because it comes from the hubs, and only they know that nothing is lost. */
-    public void deleteSalvagedLogs(StoreSeed seed) {
-        if (seed.getSalvagedLogIdsCount() > 0) {
+    /**
+     * Only a restart point can delete a directory, because it comes from the hubs, and only they know that nothing is
+     * lost.
+     */
+    public void deleteSalvagedLogs(RestartPoint restartPoint) {
+        if (restartPoint.getSalvagedLogIdsCount() > 0) {
             context.loop()
-                    .runInBackground(() -> deleteDirectories(seed.getSalvagedLogIdsList()))
+                    .runInBackground(() -> deleteDirectories(restartPoint.getSalvagedLogIdsList()))
                     .whenComplete((names, failure) -> {
                         if (failure == null) {
                             names.forEach(logByName::remove);
@@ -47,7 +50,7 @@ public final class PreservedLogs {
         return context.loop().runInBackground(() -> openDirectories().listNames());
     }
 
-    /** Names the directory and not its content, so that a seed finds it without a replay. */
+    /** Names the directory and not its content, so that a restart point finds it without a replay. */
     String getLogId(String name) {
         return context.id() + "-" + name;
     }

@@ -38,7 +38,7 @@ public final class SurvivingLog {
     /**
      * A page as the API returns it.
      *
-     * @param logId names the log in {@code StoreSeed.salvaged_log_ids}
+     * @param logId names the log in {@code RestartPoint.salvaged_log_ids}
      * @param page a {@link LogPage} in Base64, or null after the log's end
      */
     public record Page(String logId, @Nullable String page) {}
@@ -56,7 +56,7 @@ public final class SurvivingLog {
                 state.getLog().createSalvageReader(),
                 captureSkus(state),
                 state.getDivergence(),
-                Math.max(state.getArchivedPosition(), state.getSeed().getPosition()));
+                Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition()));
     }
 
     private SurvivingLog(

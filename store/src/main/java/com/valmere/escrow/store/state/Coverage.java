@@ -148,7 +148,7 @@ final class Coverage {
 
     private long getPartitionedQuantity(long key) {
         return Keys.isAccount(key)
-                ? state.getPartitionedPoints(key, attempt.getAllowance(), attempt.getDirectoryIndex())
+                ? state.getPartitionedPoints(key, attempt.getAllowance(), attempt.getAllowanceIndex())
                 : state.getSlices().getSlice(key);
     }
 

@@ -110,7 +110,7 @@ final class Evaluation {
             return Refusals.of(Refusal.Code.CODE_STORE_RETIRED);
         }
         // Without an outcome, the identity's only possible reversal is a void that overtook it.
-        if (state.getLog().findLastReversal(identity) != null || state.isVoidedBySeed(identity)) {
+        if (state.getLog().findLastReversal(identity) != null || state.isVoidedByRestartPoint(identity)) {
             return Refusals.of(Refusal.Code.CODE_VOIDED);
         }
         if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {

@@ -2,7 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -139,10 +139,10 @@ public final class Session {
         mergedPosition = Math.max(mergedPosition, position);
     }
 
-    void restartSession(StoreSeed seed) {
-        epoch = seed.getEpoch();
-        mergedPosition = seed.getPosition();
-        partitionPosition = seed.getPosition();
+    void restartSession(RestartPoint restartPoint) {
+        epoch = restartPoint.getEpoch();
+        mergedPosition = restartPoint.getPosition();
+        partitionPosition = restartPoint.getPosition();
     }
 
     /** Every epoch repeats the directive, so only the first call counts. */

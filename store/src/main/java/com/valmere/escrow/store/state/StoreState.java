@@ -9,7 +9,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.Divergence;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.EventLog;
@@ -51,7 +51,7 @@ public final class StoreState {
     private volatile int formatVersion;
     private long retentionTimeMs;
     private long archivedPosition;
-    private final StoreSeed seed;
+    private final RestartPoint restartPoint;
     private final Set<Identity> voidedIdentities;
     private boolean isSuperseded;
     private boolean isRestarting;
@@ -80,8 +80,8 @@ public final class StoreState {
         this.formatVersion = snapshot.getFormatVersion();
         this.retentionTimeMs = snapshot.getRetentionTimeMs();
         this.archivedPosition = snapshot.getArchivedPosition();
-        this.seed = snapshot.getSeed();
-        this.voidedIdentities = seed.getVoidedIdentitiesList().stream()
+        this.restartPoint = snapshot.getRestartPoint();
+        this.voidedIdentities = restartPoint.getVoidedIdentitiesList().stream()
                 .map(voided -> new Identity(voided.getTill(), voided.getSequence()))
                 .collect(Collectors.toSet());
         this.isSuperseded = snapshot.getIsSuperseded();
@@ -169,8 +169,8 @@ public final class StoreState {
     }
 
     /** Returns the points that the store can redeem while it is cut off from the account's shard. */
-    public long getPartitionedPoints(long accountKey, long allowance, long directoryIndex) {
-        long remaining = getSpending(getShard(accountKey)).getRemainingAllowance(accountKey, allowance, directoryIndex);
+    public long getPartitionedPoints(long accountKey, long allowance, long allowanceIndex) {
+        long remaining = getSpending(getShard(accountKey)).getRemainingAllowance(accountKey, allowance, allowanceIndex);
         return Math.max(slices.getSlice(accountKey), remaining);
     }
 
@@ -216,11 +216,11 @@ public final class StoreState {
     }
 
     /** Returns where this store restarted after it lost its disks, or the default instance. */
-    public StoreSeed getSeed() {
-        return seed;
+    public RestartPoint getRestartPoint() {
+        return restartPoint;
     }
 
-    boolean isVoidedBySeed(Identity identity) {
+    boolean isVoidedByRestartPoint(Identity identity) {
         return isUpgraded() && voidedIdentities.contains(identity);
     }
 
@@ -230,7 +230,7 @@ public final class StoreState {
      */
     public boolean hasConnected() {
         for (Session session : sessions) {
-            if (session.getEpoch() > seed.getEpoch()) {
+            if (session.getEpoch() > restartPoint.getEpoch()) {
                 return true;
             }
         }
@@ -248,44 +248,44 @@ public final class StoreState {
     }
 
     /**
-     * Returns whether the store has adopted a seed, and may still lack items and slices, so that a refusal would be
-     * wrong.
+     * Returns whether the store has adopted a restart point, and may still lack items and slices, so that a refusal
+     * would be wrong.
      */
     public boolean isRestarting() {
         return isRestarting;
     }
 
     /** Returns whether the store is superseded and partitioned from every shard, so that its log is complete. */
-    public boolean isSealed() {
+    public boolean isLogFinal() {
         return isSuperseded && sessions.stream().noneMatch(Session::isLive);
     }
 
-    /** A store that has records accepts only a seed that is meant for it, and that loses none of them. */
-    public boolean acceptsSeed(StoreSeed offered) {
+    /** A store that has records accepts only a restart point that is meant for it, and that loses none of them. */
+    public boolean acceptsRestartPoint(RestartPoint offered) {
         return sessions.stream().allMatch(session -> offered.getEpoch() > session.getEpoch())
                 && (!hasConnected()
-                        || (isSealed()
-                                && offered.getTarget() == StoreSeed.Target.TARGET_RUNNING_STORE
+                        || (isLogFinal()
+                                && offered.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE
                                 && isCoveredBy(offered)));
     }
 
     /** The history of another branch may end at the same position as this log. */
-    private boolean isCoveredBy(StoreSeed offered) {
+    private boolean isCoveredBy(RestartPoint offered) {
         boolean isArchived = offered.getArchivedPosition() == log.getPosition();
         return isUpgraded()
                 ? (isArchived && divergence.getLastPosition() == 0) || log.isSalvagedBy(offered)
                 : isArchived;
     }
 
-    /** Returns a state without slices or items that continues at {@code newSeed}. It takes over the log. */
-    StoreState restartFrom(StoreSeed newSeed) {
-        log.restartLog(newSeed, retentionTimeMs, isUpgraded(), divergence.getLastPosition() > 0);
+    /** Returns a state without slices or items that continues at {@code newRestartPoint}. It takes over the log. */
+    StoreState restartFrom(RestartPoint newRestartPoint) {
+        log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), divergence.getLastPosition() > 0);
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
-                .setSeed(newSeed.toBuilder().clearTills().clearPendingDeliveryLines())
-                .addAllPendingDeliveryLines(newSeed.getPendingDeliveryLinesList());
+                .setRestartPoint(newRestartPoint.toBuilder().clearTills().clearPendingDeliveryLines())
+                .addAllPendingDeliveryLines(newRestartPoint.getPendingDeliveryLinesList());
         StoreState restarted = createEmpty(retained, sessions.size(), log);
-        restarted.sessions.forEach(session -> session.restartSession(newSeed));
+        restarted.sessions.forEach(session -> session.restartSession(newRestartPoint));
         restarted.retentionTimeMs = retentionTimeMs;
         restarted.isRestarting = true;
         return restarted;
@@ -363,7 +363,7 @@ public final class StoreState {
         for (int i = 0; i < sessions.size(); i++) {
             sessions.get(i).advanceMergedPosition(progress.getMergedPositions(i));
             spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
-            spending.get(i).forgetReflected(progress.getDirectoryIndexes(i));
+            spending.get(i).forgetReflected(progress.getAllowanceIndexes(i));
             deletablePosition = Math.min(deletablePosition, sessions.get(i).getMergedPosition());
         }
         // The hubs' positions do not cover an old copy's own events.
@@ -373,8 +373,8 @@ public final class StoreState {
     /** Only clones arrays. Encoding runs too rarely to be compiled, so it is left to the snapshot's thread. */
     Snapshot captureSnapshot() {
         StoreSnapshot.Builder head = StoreSnapshot.newBuilder();
-        if (seed.getEpoch() > 0) {
-            head.setSeed(seed);
+        if (restartPoint.getEpoch() > 0) {
+            head.setRestartPoint(restartPoint);
         }
         if (divergence.getLastPosition() > 0) {
             head.setDivergence(divergence);

@@ -38,7 +38,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
         this.files = files;
     }
 
-    /** Sets the listener that runs when a seed, a snapshot or a reset has replaced the state. */
+    /** Sets the listener that runs when a restart point, a snapshot or a reset has replaced the state. */
     public void setRestartListener(Runnable listener) {
         restartListener = listener;
     }
@@ -48,7 +48,9 @@ public final class StoreStateMachine implements StateMachine<Result> {
         outcomeListener = listener;
     }
 
-    /** Returns the current state. A seed replaces the object, and so does a snapshot, but never on a leader. */
+    /**
+     * Returns the current state. A restart point replaces the object, and so does a snapshot, but never on a leader.
+     */
     public StoreState getState() {
         StoreState current = state;
         if (current == null) {
@@ -83,7 +85,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
                         : announceOutcome(new Evaluation(current, store, command.getAttempt()).applyAttempt());
             case DIRECTIVES -> new Directives(current, command.getWallTimeMs()).applyBatch(command.getDirectives());
             case MODE_CHANGE -> {
-                if (current.isSealed()) {
+                if (current.isLogFinal()) {
                     yield Result.Applied.NO_DECISIONS;
                 }
                 ModeChange change = command.getModeChange();
@@ -109,9 +111,9 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 }
                 yield Result.Applied.NO_DECISIONS;
             }
-            case SEED -> {
-                if (current.acceptsSeed(command.getSeed())) {
-                    state = current.restartFrom(command.getSeed());
+            case RESTART_POINT -> {
+                if (current.acceptsRestartPoint(command.getRestartPoint())) {
+                    state = current.restartFrom(command.getRestartPoint());
                     restartListener.run();
                 }
                 yield Result.Applied.NO_DECISIONS;

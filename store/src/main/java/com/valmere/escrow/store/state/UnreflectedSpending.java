@@ -5,11 +5,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.Supplier;
 
 /**
- * The points of one shard's accounts that the store has redeemed and that an allowance directory may not reflect yet.
+ * The points of one shard's accounts that the store has redeemed and that an allowance table may not reflect yet.
  * They count against the roaming allowance; otherwise every flap of the link would renew it.
  *
  * <p>Spending is unmerged until the shard has merged its position, then merged at some ledger index, and reflected by
- * any directory that has reached that index.
+ * any allowance table that has reached that index.
  */
 public final class UnreflectedSpending {
     /** @param watermark the last position if the spending is unmerged, and otherwise the ledger index of the merge */
@@ -18,23 +18,23 @@ public final class UnreflectedSpending {
     private final Long2ObjectLinkedOpenHashMap<Entry> unmerged;
     private final Long2ObjectLinkedOpenHashMap<Entry> merged;
 
-    /** An older directory may not reflect spending that has been forgotten, so it grants no allowance. */
-    private long minDirectoryIndex;
+    /** An older allowance table may not reflect spending that has been forgotten, so it grants no allowance. */
+    private long minAllowanceIndex;
 
     UnreflectedSpending(SpendingSnapshot snapshot) {
         this.unmerged = decodeEntries(snapshot.getUnmerged());
         this.merged = decodeEntries(snapshot.getMerged());
-        this.minDirectoryIndex = snapshot.getMinDirectoryIndex();
+        this.minAllowanceIndex = snapshot.getMinAllowanceIndex();
     }
 
-    /** Returns what is left of {@code allowance}, which a directory at {@code directoryIndex} gave. */
-    public long getRemainingAllowance(long accountKey, long allowance, long directoryIndex) {
-        if (directoryIndex < minDirectoryIndex) {
+    /** Returns what is left of {@code allowance}, which a table at {@code allowanceIndex} gave. */
+    public long getRemainingAllowance(long accountKey, long allowance, long allowanceIndex) {
+        if (allowanceIndex < minAllowanceIndex) {
             return 0;
         }
         long remaining = allowance - getPoints(unmerged, accountKey);
         Entry mergedEntry = merged.get(accountKey);
-        if (mergedEntry != null && mergedEntry.watermark() > directoryIndex) {
+        if (mergedEntry != null && mergedEntry.watermark() > allowanceIndex) {
             remaining -= mergedEntry.points();
         }
         return Math.max(0, remaining);
@@ -46,8 +46,8 @@ public final class UnreflectedSpending {
     }
 
     /** Returns whether {@link #forgetReflected} would change anything. */
-    public boolean hasMergedThrough(long directoryIndex) {
-        return hasEntryThrough(merged, directoryIndex);
+    public boolean hasMergedThrough(long allowanceIndex) {
+        return hasEntryThrough(merged, allowanceIndex);
     }
 
     void addSpending(long accountKey, long points, long position) {
@@ -69,16 +69,16 @@ public final class UnreflectedSpending {
         }
     }
 
-    void forgetReflected(long directoryIndex) {
-        while (hasMergedThrough(directoryIndex)) {
-            minDirectoryIndex = Math.max(minDirectoryIndex, merged.removeFirst().watermark());
+    void forgetReflected(long allowanceIndex) {
+        while (hasMergedThrough(allowanceIndex)) {
+            minAllowanceIndex = Math.max(minAllowanceIndex, merged.removeFirst().watermark());
         }
     }
 
     Supplier<SpendingSnapshot> captureSnapshot() {
         Long2ObjectLinkedOpenHashMap<Entry> unmergedCopy = unmerged.clone();
         Long2ObjectLinkedOpenHashMap<Entry> mergedCopy = merged.clone();
-        SpendingSnapshot.Builder snapshot = SpendingSnapshot.newBuilder().setMinDirectoryIndex(minDirectoryIndex);
+        SpendingSnapshot.Builder snapshot = SpendingSnapshot.newBuilder().setMinAllowanceIndex(minAllowanceIndex);
         return () -> snapshot.setUnmerged(encodeEntries(unmergedCopy))
                 .setMerged(encodeEntries(mergedCopy))
                 .build();

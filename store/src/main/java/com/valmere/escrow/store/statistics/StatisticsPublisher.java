@@ -96,8 +96,9 @@ public final class StatisticsPublisher {
         }
         LogReader reader = state.getLog().createReader();
         long lastPosition = backfillPosition;
-        // The item keys before a seed belong to an earlier catalog.
-        long startPosition = Math.max(reader.getStartPosition(), state.getSeed().getPosition());
+        // The item keys before a restart point belong to an earlier catalog.
+        long startPosition =
+                Math.max(reader.getStartPosition(), state.getRestartPoint().getPosition());
         long afterPosition = Math.max(startPosition, lastPosition - BACKFILL_RECORD_COUNT);
         if (afterPosition >= lastPosition) {
             backfillPosition = 0;

@@ -31,8 +31,8 @@ class EventLogTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void lookupsAndScansMatchAModel(long seed) throws IOException {
-        SplittableRandom random = new SplittableRandom(seed);
+    void lookupsAndScansMatchAModel(long restartPoint) throws IOException {
+        SplittableRandom random = new SplittableRandom(restartPoint);
         EventLog log = openLog(disk, 700, LogSnapshot.getDefaultInstance());
         List<LogRecord> records = new ArrayList<>();
         Map<Identity, LogRecord> model = new HashMap<>();

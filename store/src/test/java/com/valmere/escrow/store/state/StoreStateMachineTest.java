@@ -117,7 +117,7 @@ class StoreStateMachineTest {
     }
 
     @Test
-    void aFlapDoesNotRenewTheAllowanceUntilTheDirectoryReflectsTheSpending() {
+    void aFlapDoesNotRenewTheAllowanceUntilTheTableReflectsTheSpending() {
         store.changeMode(Mode.PARTITIONED);
         redeemPoints(ALLOWANCE, 1);
         store.changeMode(Mode.RECOVERY);
@@ -175,22 +175,22 @@ class StoreStateMachineTest {
         assertThat(sale.getRefusal().getCode()).isEqualTo(Refusal.Code.CODE_CREDIT_LIMIT_EXCEEDED);
     }
 
-    private long getRemainingPoints(long directoryIndex) {
-        return store.getState().getPartitionedPoints(ACCOUNT, ALLOWANCE, directoryIndex);
+    private long getRemainingPoints(long allowanceIndex) {
+        return store.getState().getPartitionedPoints(ACCOUNT, ALLOWANCE, allowanceIndex);
     }
 
-    private void recordProgress(long ledgerIndex, long directoryIndex) {
+    private void recordProgress(long ledgerIndex, long allowanceIndex) {
         store.applyCommand(StoreCommand.newBuilder()
                 .setProgress(Progress.newBuilder()
                         .addMergedPositions(store.getState().getLog().getPosition())
                         .addLedgerIndexes(ledgerIndex)
-                        .addDirectoryIndexes(directoryIndex)));
+                        .addAllowanceIndexes(allowanceIndex)));
     }
 
-    private Result redeemPoints(long points, long directoryIndex) {
+    private Result redeemPoints(long points, long allowanceIndex) {
         return store.applyAttempt(store.createAttempt(new Operation.Sale(List.of(), ACCOUNT, 0, points, null))
                 .setAllowance(ALLOWANCE)
-                .setDirectoryIndex(directoryIndex));
+                .setAllowanceIndex(allowanceIndex));
     }
 
     private static Outcome getOutcome(Result result) {

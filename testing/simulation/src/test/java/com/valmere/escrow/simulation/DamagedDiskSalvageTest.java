@@ -54,7 +54,7 @@ class DamagedDiskSalvageTest extends SalvageFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"snapshot/manifest", "snapshot/.*\\.zst", "raft-seal"})
-    void aDamagedSnapshotOrSealLosesNoSale(String pathPattern) throws IOException {
+    void aDamagedSnapshotOrTrustRecordLosesNoSale(String pathPattern) throws IOException {
         Path file = findFile(pathPattern);
         Files.write(file, new byte[(int) Files.size(file)]);
 

@@ -1,6 +1,6 @@
 package com.valmere.escrow.simulation;
 
-import com.valmere.escrow.allowances.DirectoryReplica;
+import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Disk;
@@ -24,7 +24,7 @@ final class HostSteps {
     private static Disk prepareDisk(Simulator simulator, NodeId node) throws IOException {
         SimulatedHost host = simulator.getHost(node);
         if (node.role() == NodeId.Role.HUB) {
-            DirectoryReplica.deleteFiles(host.getDisk(), simulator.getShardCount());
+            AllowanceReplica.deleteFiles(host.getDisk(), simulator.getShardCount());
             RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
         }
         return host.getDisk();

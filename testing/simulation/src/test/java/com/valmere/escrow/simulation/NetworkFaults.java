@@ -70,7 +70,7 @@ final class NetworkFaults {
 
     /** Drops a site's bulk traffic of one kind, so that its directory or its archive lags behind its sessions. */
     Runnable stallBulkChannel(NodeId node) {
-        Channel stalled = random.nextBoolean() ? Channel.DIRECTORY : Channel.ARCHIVE;
+        Channel stalled = random.nextBoolean() ? Channel.ALLOWANCES : Channel.ARCHIVE;
         Predicate<NodeId> site = getSite(node);
         return network.addFilter((sender, recipient, channel, _) ->
                 channel != stalled || site.test(sender) == site.test(recipient))::heal;

@@ -226,7 +226,7 @@ class OldCopySalvageTest extends SalvageFixture {
     }
 
     @Test
-    void aCopyRefusesASeedThatDoesNotNameItsLog() throws IOException {
+    void aCopyRefusesARestartPointThatDoesNotNameItsLog() throws IOException {
         forkStore(() -> sellItems(1, 1), () -> sellItems(1, 10));
 
         callHub("POST", "/v1/stores/1/rebuild?resync=restart", null);

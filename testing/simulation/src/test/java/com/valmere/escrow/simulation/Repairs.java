@@ -7,7 +7,7 @@ import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.NodeAccess;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
-import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
@@ -134,7 +134,7 @@ final class Repairs {
             for (String name : preserved.listNames()) {
                 directories.add(preserved.openDirectory(name));
             }
-            if (DiskSeals.findOwner(disk) != null) {
+            if (DiskTrust.findOwner(disk) != null) {
                 directories.add(disk);
             }
         }

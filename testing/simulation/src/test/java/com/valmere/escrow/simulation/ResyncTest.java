@@ -129,7 +129,7 @@ class ResyncTest extends ChainFixture {
         SimulatedNetwork.Cut cut = simulator
                 .getNetwork()
                 .addFilter((sender, receiver, channel, _) ->
-                        channel == Channel.DIRECTORY || !(isLastStoreNode(sender) || isLastStoreNode(receiver)));
+                        channel == Channel.ALLOWANCES || !(isLastStoreNode(sender) || isLastStoreNode(receiver)));
         simulator.runFor(SETTLE_TIME_MS);
 
         resyncStores();

@@ -59,9 +59,9 @@ class RoamingAllowanceTest {
     }
 
     @Test
-    void flappingRenewsAllowanceOnlyOnceDirectoryReflectsTheSpending() {
+    void flappingRenewsAllowanceOnlyOnceTheTableReflectsTheSpending() {
         SimulatedNetwork.Cut stall =
-                simulator.getNetwork().addFilter((_, _, channel, _) -> channel != Channel.DIRECTORY);
+                simulator.getNetwork().addFilter((_, _, channel, _) -> channel != Channel.ALLOWANCES);
         SimulatedNetwork.Cut cut = cutStore();
         assertThat(redeemPoints(500)).isEqualTo(201);
         healCut(cut);
@@ -85,7 +85,7 @@ class RoamingAllowanceTest {
     }
 
     @Test
-    void storesDoNotFetchTheDirectoryAgainAfterHubsRestart() {
+    void storesDoNotFetchTheAllowancesAgainAfterHubsRestart() {
         int accountCount = 5_000;
         importAccounts(IntStream.range(0, accountCount)
                 .mapToObj(index -> new AccountRow("8" + index, 100, 1))
@@ -96,8 +96,9 @@ class RoamingAllowanceTest {
         simulator.runFor(MODE_CHANGE_TIME_MS);
         AtomicLong fetchedSizeBytes = new AtomicLong();
         simulator.getNetwork().addFilter((sender, recipient, channel, payload) -> {
-            boolean isFetch =
-                    channel == Channel.DIRECTORY && sender.role() == NodeId.Role.HUB && STORE_NODES.contains(recipient);
+            boolean isFetch = channel == Channel.ALLOWANCES
+                    && sender.role() == NodeId.Role.HUB
+                    && STORE_NODES.contains(recipient);
             fetchedSizeBytes.addAndGet(isFetch ? payload.size() : 0);
             return true;
         });

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.StoppedLog;
-import com.valmere.escrow.allowances.DirectoryReplica;
+import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.replication.log.RaftLog;
@@ -359,7 +359,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         if (survivor.role() == NodeId.Role.STORE) {
             assertThat(listFindings()).singleElement().asString().contains("has no quorum");
         } else {
-            DirectoryReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
+            AllowanceReplica.deleteFiles(host.getDisk(), SHARD_COUNT);
             RestoreMarker.write(host.getDisk(), host.getWallTimeMs());
         }
         host.crash();

@@ -11,7 +11,7 @@ import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.localcluster.LocalCluster;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CommandResult;
@@ -57,7 +57,7 @@ class ReleaseUpgradeTest {
     private final PortReservation ports = PortReservation.reservePorts(PORT_COUNT);
 
     @AutoClose
-    private StandInSupplier supplier;
+    private StubSupplier supplier;
 
     @AutoClose
     private DeploymentClient client;
@@ -78,7 +78,7 @@ class ReleaseUpgradeTest {
 
     @BeforeEach
     void runPreviousRelease() throws IOException {
-        supplier = StandInSupplier.start(0, directory.resolve("charges.jsonl"), true);
+        supplier = StubSupplier.start(0, directory.resolve("charges.jsonl"), true);
         runPreviousEscrow("cluster", "up", "--base-port", ports.getBasePort(), "--supplier-url", supplier.getUrl());
         cluster = LocalCluster.open(getChainDirectory());
         client = cluster.openClient();

@@ -8,7 +8,7 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.deployment.Deployment;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;
@@ -51,13 +51,13 @@ abstract class RunbookFixture {
     static final String RESTART_SKU = "bread";
     static final String ACCOUNT = "1001";
 
-    StandInSupplier supplier;
+    StubSupplier supplier;
     RunbookHosts hosts;
     DeploymentClient client;
 
     @BeforeAll
     void deployChain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        supplier = StandInSupplier.start(0, directory.resolve("charges.jsonl"), true);
+        supplier = StubSupplier.start(0, directory.resolve("charges.jsonl"), true);
         hosts = new RunbookHosts(directory, supplier.getUrl());
         Files.writeString(
                 directory.resolve("products.csv"),

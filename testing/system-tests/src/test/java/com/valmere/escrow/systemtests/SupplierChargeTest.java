@@ -4,8 +4,8 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.Till;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier.Behavior;
+import com.valmere.escrow.localcluster.supplier.StubSupplier;
+import com.valmere.escrow.localcluster.supplier.StubSupplier.Behavior;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 @ExtendWith(ChainExtension.class)
 class SupplierChargeTest {
     private TestChain chain;
-    private StandInSupplier supplier;
+    private StubSupplier supplier;
     private Till till;
 
     @BeforeEach

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,19 @@ class WireSchemaTest {
     private static final Path GOLDEN_FILE = Path.of("src/test/resources/golden/wire-schema-v1.txt");
     private static final Path CURRENT_FILE = Path.of("target/wire-schema.txt");
 
+    /** The present names of the golden file's renamed messages and fields. The encoding contains no name. */
+    private static final Map<String, String> RENAMES = Map.of(
+            "DirectoryMessage",
+            "AllowanceMessage",
+            "directory_index",
+            "allowance_index",
+            "DiskSeal",
+            "TrustRecord",
+            "StoreSeed",
+            "RestartPoint",
+            ".seed =",
+            ".restart_point =");
+
     @Test
     void everyFieldOfVersion1KeepsItsNumberAndType() throws IOException, ReflectiveOperationException {
         List<String> fields = new ArrayList<>();
@@ -36,14 +50,21 @@ class WireSchemaTest {
 
         assertThat(Files.readAllLines(GOLDEN_FILE))
                 .isNotEmpty()
-                .filteredOn(field -> !fields.contains(field))
+                .filteredOn(field -> !fields.contains(applyRenames(field)))
                 .as("fields of %s that are not in %s", GOLDEN_FILE, CURRENT_FILE)
                 .isEmpty();
     }
 
+    private static String applyRenames(String field) {
+        for (Map.Entry<String, String> rename : RENAMES.entrySet()) {
+            field = field.replace(rename.getKey(), rename.getValue());
+        }
+        return field;
+    }
+
     private static List<Path> listSchemaFiles() throws IOException {
         List<Path> schemaFiles = new ArrayList<>();
-        try (Stream<Path> modules = Files.list(Distribution.PROJECT_DIRECTORY)) {
+        try (Stream<Path> modules = Files.walk(Distribution.PROJECT_DIRECTORY, 2)) {
             for (Path directory : modules.map(module -> module.resolve("src/main/protobuf/valmere/escrow"))
                     .filter(Files::isDirectory)
                     .toList()) {

@@ -1,7 +1,7 @@
 package com.valmere.escrow.bench.commands;
 
+import com.valmere.escrow.bench.baseline.BaselineKind;
 import com.valmere.escrow.bench.chain.ProcessChain;
-import com.valmere.escrow.bench.peer.PeerKind;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreScenario;
 import java.io.IOException;
@@ -53,10 +53,10 @@ final class StoreBenchCommand extends ScenarioCommand {
             paramLabel = "NAME",
             split = ",",
             description = "Also measure these, on three nodes each: ${COMPLETION-CANDIDATES}.")
-    private List<PeerKind> peers = List.of();
+    private List<BaselineKind> baselines = List.of();
 
     @Option(names = "--peer-bin", paramLabel = "DIR", description = "Where the peers' programs are. Default: the PATH.")
-    private @Nullable Path peerProgramDirectory;
+    private @Nullable Path baselineProgramDirectory;
 
     @Mixin
     private TrafficOptions traffic;
@@ -66,7 +66,7 @@ final class StoreBenchCommand extends ScenarioCommand {
 
     @Override
     Figures runScenario() throws IOException {
-        peers.forEach(peer -> peer.requireInstalled(peerProgramDirectory));
+        baselines.forEach(baseline -> baseline.requireInstalled(baselineProgramDirectory));
         StoreScenario scenario = new StoreScenario(
                 traffic.createSettings(1, SATURATED_SALES_PER_SECOND),
                 salesPerSecond,
@@ -74,9 +74,9 @@ final class StoreBenchCommand extends ScenarioCommand {
                 time.warmup,
                 time.duration,
                 saturatedDuration,
-                peers,
+                baselines,
                 selection.workDirectory,
-                peerProgramDirectory);
+                baselineProgramDirectory);
         try (ProcessChain chain = selection.openChain(1)) {
             return scenario.run(chain, this::printProgress);
         }

@@ -1,9 +1,9 @@
 package com.valmere.escrow.bench.commands;
 
+import com.valmere.escrow.bench.baseline.ScratchDirectory;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.distributed.DistributedRun;
 import com.valmere.escrow.bench.distributed.ResultFiles;
-import com.valmere.escrow.bench.peer.ScratchDirectory;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.StoreGroups;
 import com.valmere.escrow.bench.scenario.TrafficSettings;

@@ -2,7 +2,7 @@ package com.valmere.escrow.bench.backlog;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.allowances.DirectoryReplica;
+import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.protocol.SliceDigest;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.log.RaftLog;
@@ -47,7 +47,7 @@ final class OfflineReplica implements Closeable {
     private final RaftLog log;
     private final SnapshotStore snapshots;
     private final StoreStateMachine stateMachine;
-    private final DirectoryReplica directory;
+    private final AllowanceReplica allowances;
     private final long baseIndex;
     private final StoreCommand baseCommand;
 
@@ -73,7 +73,7 @@ final class OfflineReplica implements Closeable {
         replica = new StoppedReplica(context.disk());
         log = replica.getLog();
         snapshots = replica.getSnapshots();
-        directory = new DirectoryReplica(context);
+        allowances = new AllowanceReplica(context);
         stateMachine = new StoreStateMachine(
                 context.id().group(),
                 context.shardCount(),
@@ -104,8 +104,8 @@ final class OfflineReplica implements Closeable {
     Result applyAttempt(Attempt.Builder attempt, long ageMs) {
         if (attempt.getRequest().getRedeemPoints() > 0) {
             long accountKey = attempt.getRequest().getAccountKey();
-            attempt.setAllowance(directory.getAllowance(accountKey))
-                    .setDirectoryIndex(directory.getLedgerIndex(getState().getShard(accountKey)));
+            attempt.setAllowance(allowances.getAllowance(accountKey))
+                    .setAllowanceIndex(allowances.getLedgerIndex(getState().getShard(accountKey)));
         }
         StoreCommand command = StoreCommand.newBuilder()
                 .setFormatVersion(getState().getFormatVersion())

@@ -106,7 +106,10 @@ public final class EmulatedStore {
                 && history.getArchivedPosition() == history.getPosition();
     }
 
-    /** Fetches the allowances that change from now on. Until this call, imports do not wait for this store's directory. */
+    /**
+     * Fetches the allowances that change from now on. Until this call, imports do not wait for this store's allowance
+     * table.
+     */
     public void subscribeToAllowances() {
         subscription = new EmulatedSubscription(
                 context,
@@ -186,7 +189,7 @@ public final class EmulatedStore {
         for (EmulatedSession session : sessions) {
             Report.Builder builder = session.takeReport(history.getPosition(), isTick);
             if (builder != null) {
-                Report report = builder.setDirectoryIndex(
+                Report report = builder.setAllowanceIndex(
                                 subscription == null ? Long.MAX_VALUE : subscription.getLedgerIndex(session.getShard()))
                         .build();
                 session.getWindow().trackReport(report);

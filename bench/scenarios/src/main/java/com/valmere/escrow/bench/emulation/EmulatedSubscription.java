@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.Cursor;
 import com.valmere.escrow.allowances.Page;
 import com.valmere.escrow.allowances.Subscription;
-import com.valmere.escrow.allowances.wire.DirectoryMessage;
+import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.allowances.wire.PageResponse;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches the allowance directory as a store's leader does, and discards the pages. Confined to the store's event loop. */
+/** Fetches the allowance table as a store's leader does, and discards the pages. Confined to the store's event loop. */
 final class EmulatedSubscription {
     private final NodeContext context;
     private final Supplier<@Nullable NodeId> gateway;
@@ -39,7 +39,7 @@ final class EmulatedSubscription {
         this.cursors = ledgerIndexes.mapToObj(Cursor::ofIndex).toArray(Cursor[]::new);
         this.timer = context.loop()
                 .schedule(context.random().nextLong(Subscription.STORE_LINK_PAUSE_MS), this::requestPages);
-        context.network().subscribe(Channel.DIRECTORY, (_, payload) -> handleResponse(payload));
+        context.network().subscribe(Channel.ALLOWANCES, (_, payload) -> handleResponse(payload));
     }
 
     long getLedgerIndex(int shard) {
@@ -49,18 +49,18 @@ final class EmulatedSubscription {
     private void requestPages() {
         NodeId server = gateway.get();
         if (server != null) {
-            DirectoryMessage.Builder message = DirectoryMessage.newBuilder();
+            AllowanceMessage.Builder message = AllowanceMessage.newBuilder();
             for (int shard = 1; shard <= cursors.length; shard++) {
                 message.getRequestBuilder().setIsLongPoll(true).addCursors(cursors[shard - 1].toShardCursor(shard));
             }
-            context.network().send(server, Channel.DIRECTORY, message.build().toByteString());
+            context.network().send(server, Channel.ALLOWANCES, message.build().toByteString());
         }
         scheduleRequest(Subscription.RETRY_INTERVAL_MS);
     }
 
     private void handleResponse(ByteString payload) throws InvalidProtocolBufferException {
         observations.allowanceSizeBytes().add(payload.size());
-        PageResponse response = DirectoryMessage.parseFrom(payload).getResponse();
+        PageResponse response = AllowanceMessage.parseFrom(payload).getResponse();
         Cursor[] oldCursors = cursors.clone();
         for (PageResponse.ShardPages pages : response.getShardsList()) {
             int index = pages.getShard() - 1;

@@ -10,7 +10,7 @@ import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
 import com.valmere.escrow.bench.load.Restocking;
 import com.valmere.escrow.bench.load.Window;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;

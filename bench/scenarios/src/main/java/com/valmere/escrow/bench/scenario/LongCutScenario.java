@@ -6,7 +6,7 @@ import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.load.LoadResult;
 import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Pacing;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.OperationMix;

@@ -1,5 +1,8 @@
 package com.valmere.escrow.bench.scenario;
 
+import com.valmere.escrow.bench.baseline.Baseline;
+import com.valmere.escrow.bench.baseline.BaselineKind;
+import com.valmere.escrow.bench.baseline.CommitFloor;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.load.Load;
 import com.valmere.escrow.bench.load.LoadResult;
@@ -8,9 +11,6 @@ import com.valmere.escrow.bench.load.Measurements.Counter;
 import com.valmere.escrow.bench.load.Measurements.Latency;
 import com.valmere.escrow.bench.load.Pacing;
 import com.valmere.escrow.bench.load.Window;
-import com.valmere.escrow.bench.peer.CommitFloor;
-import com.valmere.escrow.bench.peer.Peer;
-import com.valmere.escrow.bench.peer.PeerKind;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.SalesPlan;
@@ -26,11 +26,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One store at its real rate, and then saturated. The hardware's floor and each peer are measured in the same way.
+ * One store at its real rate, and then saturated. The hardware's floor and each baseline are measured in the same way.
  *
  * @param settings its rate sizes the stock, and must cover the saturated phase
- * @param workDirectory holds the files of the floor and of the peers
- * @param peerProgramDirectory holds the peers' programs; if null, they are on the PATH
+ * @param workDirectory holds the files of the floor and of the baselines
+ * @param baselineProgramDirectory holds the baselines' programs; if null, they are on the PATH
  */
 public record StoreScenario(
         TrafficSettings settings,
@@ -39,9 +39,9 @@ public record StoreScenario(
         Duration warmup,
         Duration duration,
         Duration saturatedDuration,
-        List<PeerKind> peers,
+        List<BaselineKind> baselines,
         Path workDirectory,
-        @Nullable Path peerProgramDirectory) {
+        @Nullable Path baselineProgramDirectory) {
     private static final List<Integer> STORES = List.of(1);
 
     /** Compiles the sale path within seconds, as hours of selling at the real rate would. */
@@ -75,16 +75,16 @@ public record StoreScenario(
                 "p99_to_floor",
                 own.realRate().getPercentileMs(Latency.SALE, 99) / floor.getPercentileMs(Latency.SALE, 99));
 
-        long bestPeerRate = 0;
-        for (PeerKind kind : peers) {
-            Measurements saturated = measurePeer(chain, kind, traffic.withOpeningInventory(), figures, progress)
+        long bestBaselineRate = 0;
+        for (BaselineKind kind : baselines) {
+            Measurements saturated = measureBaseline(chain, kind, traffic.withOpeningInventory(), figures, progress)
                     .saturated();
-            bestPeerRate = Math.max(bestPeerRate, saturated.getSalesPerSecond(saturatedDuration));
+            bestBaselineRate = Math.max(bestBaselineRate, saturated.getSalesPerSecond(saturatedDuration));
         }
-        if (bestPeerRate > 0) {
+        if (bestBaselineRate > 0) {
             figures.putDecimal(
                     "saturated_to_best_peer",
-                    (double) own.saturated().getSalesPerSecond(saturatedDuration) / bestPeerRate);
+                    (double) own.saturated().getSalesPerSecond(saturatedDuration) / bestBaselineRate);
         }
         return figures;
     }
@@ -97,22 +97,22 @@ public record StoreScenario(
                 .plus(SalesPlan.ofRate(2 * settings.salesPerSecond(), leadIn.plus(saturatedDuration)));
     }
 
-    private Phases measurePeer(
-            ProcessChain chain, PeerKind kind, Traffic traffic, Figures figures, Consumer<String> progress)
+    private Phases measureBaseline(
+            ProcessChain chain, BaselineKind kind, Traffic traffic, Figures figures, Consumer<String> progress)
             throws IOException {
         progress.accept("Starting " + kind + ".");
-        try (Peer peer = kind.startPeer(workDirectory, peerProgramDirectory, traffic)) {
+        try (Baseline baseline = kind.startBaseline(workDirectory, baselineProgramDirectory, traffic)) {
             List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
             BiFunction<Pacing, Window, CompletableFuture<LoadResult>> loadStarter = (pacing, window) -> {
                 Load load = new Load(traffic.forLoad(loads.size()), STORES, pacing, window, true);
-                loads.add(load.start(chain.getClients(), peer.getEndpoints()));
+                loads.add(load.start(chain.getClients(), baseline.getEndpoints()));
                 return loads.getLast();
             };
             Phases phases = measurePhases(
-                    chain, loadStarter, new ProcessCosts(peer.getProcesses()), kind + "_", figures, progress);
+                    chain, loadStarter, new ProcessCosts(baseline.getProcesses()), kind + "_", figures, progress);
             LoadResult total = LoadResult.merge(loads.stream().map(chain::await).toList());
             progress.accept("Checking the three nodes of " + kind + ".");
-            peer.checkNodes(total.acknowledgements(), total.errors());
+            baseline.checkNodes(total.acknowledgements(), total.errors());
             figures.getErrors().addAll(total.errors());
             return phases;
         }

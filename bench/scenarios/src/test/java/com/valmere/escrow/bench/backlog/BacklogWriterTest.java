@@ -41,7 +41,7 @@ class BacklogWriterTest {
     void replicasThatStoppedAtDifferentEntriesGetOneBacklogAndFormTheirGroup() throws IOException {
         Entry election = Entry.newBuilder().setTerm(2).build();
         Progress.Builder progress =
-                Progress.newBuilder().addMergedPositions(0).addLedgerIndexes(0).addDirectoryIndexes(0);
+                Progress.newBuilder().addMergedPositions(0).addLedgerIndexes(0).addAllowanceIndexes(0);
         Entry laterProgress =
                 createEntry(2, StoreCommand.newBuilder().setWallTimeMs(60_000).setProgress(progress));
         writeLog(NODES.get(0), 2, RECOVERY, createCatalog(), PARTITION);

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps two lower bounds on the disk recent, without adding an fsync to a commit: the record number, by which {@link
- * DiskSeals} detects an old copy, and the commit index, by which {@link ForkDetector} tells an acknowledged entry from an
- * abandoned one. Confined to the event loop.
+ * DiskTrust} detects an old copy, and the commit index, by which {@link ForkDetector} tells an acknowledged entry from
+ * an abandoned one. Confined to the event loop.
  */
 final class ProgressRecorder {
     /** Each record holds the commit index, so only the last commit before a pause needs a record of its own. */
@@ -17,15 +17,15 @@ final class ProgressRecorder {
 
     private final EventLoop loop;
     private final RaftLog log;
-    private final DiskSeals seals;
+    private final DiskTrust diskTrust;
     private EventLoop.@Nullable Timer idleTimer;
     private long observedRecordNumber;
     private long observedCommitIndex;
 
-    ProgressRecorder(EventLoop loop, RaftLog log, DiskSeals seals) {
+    ProgressRecorder(EventLoop loop, RaftLog log, DiskTrust diskTrust) {
         this.loop = loop;
         this.log = log;
-        this.seals = seals;
+        this.diskTrust = diskTrust;
     }
 
     void recordProgress() throws IOException {
@@ -49,6 +49,6 @@ final class ProgressRecorder {
 
     private void renameProgressFile() throws IOException {
         observedRecordNumber = log.getRecordNumber();
-        seals.recordProgress(observedRecordNumber);
+        diskTrust.recordProgress(observedRecordNumber);
     }
 }

@@ -4,9 +4,9 @@ import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
-import com.valmere.escrow.replication.wire.DiskSeal;
 import com.valmere.escrow.replication.wire.PeerStatus;
 import com.valmere.escrow.replication.wire.PeerStatusRequest;
+import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * event loop. The transitions are:
  *
  * <pre>
- * (start)     -> OPEN         the directory is sealed, and the log is intact and no copy
+ * (start)     -> OPEN         the directory is trusted, and the log is intact and no copy
  * (start)     -> REFILLING    the same, and the node was refilling
  * (start)     -> CLOSED       otherwise
  * (any)       -> CLOSED       a peer has witnessed a log record that this disk lacks
@@ -61,7 +61,7 @@ public final class RejoinGate {
     private final NodeContext context;
     private final RaftSettings settings;
     private final Owner owner;
-    private final DiskSeals seals;
+    private final DiskTrust diskTrust;
     private final PreservedDirectories preservedDirectories;
     private final RaftLog log;
     private final ProgressRecorder progressRecorder;
@@ -78,19 +78,19 @@ public final class RejoinGate {
         this.context = context;
         this.settings = settings;
         this.owner = owner;
-        this.seals = new DiskSeals(context.disk(), context.id());
+        this.diskTrust = new DiskTrust(context.disk(), context.id());
         this.preservedDirectories = new PreservedDirectories(context.disk());
         preservedDirectories.completePendingMove();
-        this.log = openLog(context, settings, seals);
-        this.progressRecorder = new ProgressRecorder(context.loop(), log, seals);
+        this.log = openLog(context, settings, diskTrust);
+        this.progressRecorder = new ProgressRecorder(context.loop(), log, diskTrust);
         this.rpc = new Rpc<>(context, Channel.REJOIN, PeerStatusRequest.parser(), PeerStatus.parser());
         rpc.serve(this::serveStatus);
         isLogLost = log.getRecordNumber() == 0;
-        DiskSeal.Role role = log.isOriginal() ? seals.findSealedRole(log.getRecordNumber()) : null;
-        isSource = role == DiskSeal.Role.ROLE_SOURCE;
+        TrustRecord.Role role = log.isOriginal() ? diskTrust.findTrustedRole(log.getRecordNumber()) : null;
+        isSource = role == TrustRecord.Role.ROLE_SOURCE;
         if (role == null) {
             close(isLogLost ? "it has no log" : "its data directory is a copy, or was catching up");
-        } else if (role == DiskSeal.Role.ROLE_REFILLING) {
+        } else if (role == TrustRecord.Role.ROLE_REFILLING) {
             startCatchUp(State.REFILLING);
         }
     }
@@ -116,14 +116,14 @@ public final class RejoinGate {
     public void handleIntactPeer() throws IOException {
         if (isSource) {
             isSource = false;
-            writeSeal(DiskSeal.Role.ROLE_MEMBER);
+            markTrusted(TrustRecord.Role.ROLE_MEMBER);
         }
     }
 
     /** Moves the node's history to a preserved directory, and empties the log. No file may have a running write. */
     public void preserveHistory() throws IOException {
         log.flush();
-        seals.breakSeal();
+        diskTrust.revokeTrust();
         preservedDirectories.preserveData(context.loop().getWallTimeMs());
         // The witnessed numbers would close the gate of the peer that was rolled back, although its branch has won.
         log.forgetWitnessedNumbers();
@@ -151,13 +151,13 @@ public final class RejoinGate {
         }
     }
 
-    private static RaftLog openLog(NodeContext context, RaftSettings settings, DiskSeals seals) throws IOException {
+    private static RaftLog openLog(NodeContext context, RaftSettings settings, DiskTrust diskTrust) throws IOException {
         long maxCacheBytes = 2L * settings.maxBatchBytes();
         try {
             return RaftLog.open(context.disk(), maxCacheBytes);
         } catch (CorruptLogException e) {
             LOGGER.error("{} quarantines its log: {}", context.id(), e.getMessage());
-            seals.breakSeal();
+            diskTrust.revokeTrust();
             RaftLog.quarantineFiles(context.disk(), context.loop().getWallTimeMs());
             return RaftLog.open(context.disk(), maxCacheBytes);
         }
@@ -187,14 +187,14 @@ public final class RejoinGate {
 
     private void close(String reason) throws IOException {
         LOGGER.warn("{} neither votes nor answers until it has caught up from both peers: {}", context.id(), reason);
-        seals.breakSeal();
+        diskTrust.revokeTrust();
         isSource = false;
         peerStatuses.clear();
         startCatchUp(State.CLOSED);
     }
 
     private void startRefill() throws IOException {
-        writeSeal(DiskSeal.Role.ROLE_REFILLING);
+        markTrusted(TrustRecord.Role.ROLE_REFILLING);
         startCatchUp(State.REFILLING);
     }
 
@@ -280,9 +280,9 @@ public final class RejoinGate {
         return state == State.CATCHING_UP || state == State.REFILLING;
     }
 
-    private void writeSeal(DiskSeal.Role role) throws IOException {
+    private void markTrusted(TrustRecord.Role role) throws IOException {
         log.flush();
-        seals.writeSeal(role, log.getRecordNumber());
+        diskTrust.markTrusted(role, log.getRecordNumber());
     }
 
     /** A deposed leader's log says nothing about what its successor commits. */
@@ -291,7 +291,7 @@ public final class RejoinGate {
     }
 
     private void open() throws IOException {
-        writeSeal(DiskSeal.Role.ROLE_MEMBER);
+        markTrusted(TrustRecord.Role.ROLE_MEMBER);
         state = State.OPEN;
         isLogLost = false;
         LOGGER.info("{} has caught up to index {} and may vote", context.id(), log.getCommitIndex());

@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Connects the parts of a replica. {@link Consensus} runs while the {@link RejoinGate} trusts the log enough and the
- * {@link StateKeeper} has a usable state. Confined to the event loop.
+ * {@link StateMachineDriver} has a usable state. Confined to the event loop.
  */
-final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Owner, StateKeeper.Owner {
+final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Owner, StateMachineDriver.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
     private static final long IDLE_POLL_INTERVAL_MS = 5;
 
@@ -44,7 +44,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     private final RaftLog log;
     private final ForkDetector forkDetector;
     private final CommandQueue<R> commands;
-    private final StateKeeper<R> state;
+    private final StateMachineDriver<R> state;
     private final ReadBarriers readBarriers;
     private final LeadershipTransfer transfer;
     private final SlowLeaderDetector slowLeaderDetector;
@@ -71,7 +71,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         log = gate.getLog();
         forkDetector = new ForkDetector(log);
         commands = new CommandQueue<>(settings);
-        state = new StateKeeper<>(context, settings, stateMachine, log, commands, this);
+        state = new StateMachineDriver<>(context, settings, stateMachine, log, commands, this);
         readBarriers =
                 new ReadBarriers(context, settings, () -> mayCampaign() ? consensus : null, state::getAppliedIndex);
         transfer = new LeadershipTransfer(context, settings, this::scheduleProposal);

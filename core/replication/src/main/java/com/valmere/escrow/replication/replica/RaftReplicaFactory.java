@@ -3,9 +3,9 @@ package com.valmere.escrow.replication.replica;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.StateMachine;
-import com.valmere.escrow.replication.gate.DiskSeals;
+import com.valmere.escrow.replication.gate.DiskTrust;
 import com.valmere.escrow.replication.log.RaftLog;
-import com.valmere.escrow.replication.wire.DiskSeal;
+import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -31,7 +31,7 @@ public final class RaftReplicaFactory implements Replica.Factory {
 
     /** Makes an empty data directory a founding member of a new group. A node never does this by itself. */
     public static void formatDisk(Disk disk, NodeId id) throws IOException {
-        if (DiskSeals.isFormatted(disk)) {
+        if (DiskTrust.isFormatted(disk)) {
             throw new IOException("the data directory of " + id + " is already formatted");
         }
         trustDisk(disk, id);
@@ -42,7 +42,7 @@ public final class RaftReplicaFactory implements Replica.Factory {
      * restores a whole group. Commands that were acknowledged after the copy was made may be lost.
      */
     public static void trustDisk(Disk disk, NodeId id) throws IOException {
-        sealDisk(disk, id, DiskSeal.Role.ROLE_MEMBER);
+        markTrusted(disk, id, TrustRecord.Role.ROLE_MEMBER);
     }
 
     /**
@@ -61,17 +61,17 @@ public final class RaftReplicaFactory implements Replica.Factory {
             log.setTermAndVote(Math.max(log.getTerm(), log.getEntryTerm(log.getLastIndex())), id.replica());
             log.flush();
         }
-        sealDisk(disk, id, DiskSeal.Role.ROLE_SOURCE);
+        markTrusted(disk, id, TrustRecord.Role.ROLE_SOURCE);
     }
 
-    private static void sealDisk(Disk disk, NodeId id, DiskSeal.Role role) throws IOException {
-        DiskSeals seals = new DiskSeals(disk, id);
+    private static void markTrusted(Disk disk, NodeId id, TrustRecord.Role role) throws IOException {
+        DiskTrust diskTrust = new DiskTrust(disk, id);
         try (RaftLog log = RaftLog.open(disk, 0)) {
             // A copied marker file may not be durable, so it is replaced.
-            seals.breakSeal();
+            diskTrust.revokeTrust();
             log.forgetWitnessedNumbers();
             log.flush();
-            seals.writeSeal(role, log.getRecordNumber());
+            diskTrust.markTrusted(role, log.getRecordNumber());
         }
     }
 

@@ -81,7 +81,7 @@ final class SendQueue {
         return droppedCount;
     }
 
-    /** Directives precede the waiting pages of the allowance directory, because a session expires without them. */
+    /** Directives precede the waiting pages of the allowance table, because a session expires without them. */
     private void addWithPriority(Message message) {
         ArrayDeque<Message> overtaken = new ArrayDeque<>();
         int startedCount = headOffset > 0 ? 1 : 0;

@@ -275,14 +275,14 @@ class PeerNetworkTest {
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
         try (TestLoop node = new TestLoop()) {
             NetworkBridge bridge = new NetworkBridge(hub.network, hub.testLoop.loop, node.loop);
-            bridge.subscribe(Channel.DIRECTORY, (sender, payload) -> {
+            bridge.subscribe(Channel.ALLOWANCES, (sender, payload) -> {
                 assertThat(node.loop.isLoopThread()).isTrue();
                 bridge.send(sender, Channel.SESSION, payload);
             });
             node.loop.execute(unblocked::join);
             try {
                 store.deliver(hub, Channel.SESSION, "dial");
-                store.send(HUB, Channel.DIRECTORY, "echo");
+                store.send(HUB, Channel.ALLOWANCES, "echo");
                 store.deliver(hub, Channel.ARCHIVE, "handled on the network's loop");
                 assertThat(store.messages).isEmpty();
             } finally {
@@ -307,18 +307,18 @@ class PeerNetworkTest {
     void haltsAHubOnAHandlerFailureUnlessAStoreCausedIt() throws Exception {
         TestNode hub = new TestNode(HUB);
         IllegalStateException failure = new IllegalStateException();
-        hub.testLoop.run(() -> hub.network.subscribe(Channel.DIRECTORY, (_, _) -> {
+        hub.testLoop.run(() -> hub.network.subscribe(Channel.ALLOWANCES, (_, _) -> {
             throw failure;
         }));
 
         TestNode store = new TestNode(STORE).addRoute(hub);
         // A message expires if the handshake is slow.
         store.deliver(hub, Channel.SESSION, "dial");
-        store.send(HUB, Channel.DIRECTORY, "");
+        store.send(HUB, Channel.ALLOWANCES, "");
         hub.waitForMetric(REJECTED_MESSAGES, 1);
         assertThat(hub.testLoop.haltCauses).isEmpty();
 
-        hub.send(HUB, Channel.DIRECTORY, "");
+        hub.send(HUB, Channel.ALLOWANCES, "");
         waitUntil(() -> hub.testLoop.haltCauses.remove(failure));
     }
 

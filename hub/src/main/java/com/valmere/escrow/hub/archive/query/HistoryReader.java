@@ -4,8 +4,8 @@ import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.OperationQuery;
@@ -44,7 +44,7 @@ public final class HistoryReader {
     private final NodeContext context;
     private final LedgerClient ledger;
     private final ArchiveStorage storage;
-    private final SourceDirectory sources;
+    private final SourcePositions sources;
     private final HistoryClient client;
     private final SkuCache skus;
     private final OperationScanner scanner;
@@ -55,7 +55,7 @@ public final class HistoryReader {
             NodeContext context,
             LedgerClient ledger,
             ArchiveStorage storage,
-            SourceDirectory sources,
+            SourcePositions sources,
             HistoryClient client,
             SkuCache skus) {
         this.context = context;

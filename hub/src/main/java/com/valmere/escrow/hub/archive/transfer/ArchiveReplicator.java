@@ -45,14 +45,14 @@ public final class ArchiveReplicator {
 
     private final NodeContext context;
     private final ArchiveStorage storage;
-    private final SourceDirectory sources;
+    private final SourcePositions sources;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final Downloader downloader;
     private final TaskQueue reads = new TaskQueue(MAX_CONCURRENT_READS);
     private final Int2ObjectOpenHashMap<PendingAnnouncement> pendingByStore = new Int2ObjectOpenHashMap<>();
     private final IntSortedSet changedStores = new IntAVLTreeSet();
 
-    public ArchiveReplicator(NodeContext context, ArchiveStorage storage, SourceDirectory sources, HistoryFence fence) {
+    public ArchiveReplicator(NodeContext context, ArchiveStorage storage, SourcePositions sources, HistoryFence fence) {
         this.context = context;
         this.storage = storage;
         this.sources = sources;
@@ -113,7 +113,7 @@ public final class ArchiveReplicator {
 
     /** Asks the peer that is furthest, because this node fetches from the store only what follows that peer's history. */
     private CompletableFuture<ArchiveResponse> getHistoryEnd(int store) {
-        SourceDirectory.Source peer = sources.findLeadingPeer(store, storage.getPosition(store));
+        SourcePositions.Source peer = sources.findLeadingPeer(store, storage.getPosition(store));
         return peer == null
                 ? readHistoryEnd(store)
                 : rpc.call(

@@ -2,7 +2,7 @@ package com.valmere.escrow.hub.archive.transfer;
 
 import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.ArchiveRequest;
 import com.valmere.escrow.protocol.wire.ArchiveResponse;
@@ -44,7 +44,7 @@ public final class Downloader {
     private final EventLoop loop;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
     private final ArchiveStorage storage;
-    private final SourceDirectory sources;
+    private final SourcePositions sources;
     private final HistoryFence fence;
     private final LongConsumer receivedBytes;
     private final Map<NodeId, FetchWindow> windowBySource = new HashMap<>();
@@ -55,7 +55,7 @@ public final class Downloader {
             NodeContext context,
             Rpc<ArchiveRequest, ArchiveResponse> rpc,
             ArchiveStorage storage,
-            SourceDirectory sources,
+            SourcePositions sources,
             HistoryFence fence) {
         this.loop = context.loop();
         this.rpc = rpc;

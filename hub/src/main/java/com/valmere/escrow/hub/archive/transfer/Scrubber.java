@@ -2,7 +2,7 @@ package com.valmere.escrow.hub.archive.transfer;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
-import com.valmere.escrow.hub.archive.transfer.SourceDirectory.Source;
+import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
@@ -33,7 +33,7 @@ public final class Scrubber {
     private final NodeContext context;
     private final EventLoop loop;
     private final ArchiveStorage storage;
-    private final SourceDirectory sources;
+    private final SourcePositions sources;
     private final Downloader downloader;
     private final LongConsumer repairedFiles;
     private final Queue<Integer> unverifiedStores = new ArrayDeque<>();
@@ -42,7 +42,7 @@ public final class Scrubber {
     /** For the gauge, which another event loop reads. */
     private volatile int corruptedFileCount;
 
-    public Scrubber(NodeContext context, ArchiveStorage storage, SourceDirectory sources, Downloader downloader) {
+    public Scrubber(NodeContext context, ArchiveStorage storage, SourcePositions sources, Downloader downloader) {
         this.context = context;
         this.loop = context.loop();
         this.storage = storage;

@@ -71,7 +71,7 @@ public final class Accounts {
     }
 
     /** Returns the key's row. An unknown account gets a parked one, so that its points are never dropped. */
-    public Escrow getOrPark(long key) {
+    public Escrow getOrCreateUnregistered(long key) {
         Escrow escrow = table.find(key);
         if (escrow == null) {
             escrow = table.addBalance(key);

@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.ledger.session;
 
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 
 /** Divides a store's positions and epochs into ranges, so that each rebuild starts above all that came before. */
 public final class Generations {
@@ -12,14 +12,17 @@ public final class Generations {
     private Generations() {}
 
     /** Returns the start of the first generation after those of {@code position} and {@code epoch}. */
-    public static StoreSeed.Builder createNextSeed(long position, long epoch) {
+    public static RestartPoint.Builder createNextRestartPoint(long position, long epoch) {
         long generation = 1 + Math.max(getGeneration(position), epoch / EPOCHS_PER_GENERATION);
-        return StoreSeed.newBuilder()
+        return RestartPoint.newBuilder()
                 .setPosition(generation * POSITIONS_PER_GENERATION)
                 .setEpoch(generation * EPOCHS_PER_GENERATION);
     }
 
-    /** Returns whether {@code epoch} is one that a fence or a seed has set, and in which no store has connected. */
+    /**
+     * Returns whether {@code epoch} is one that a fence or a restart point has set, and in which no store has
+     * connected.
+     */
     public static boolean isFencedEpoch(long epoch) {
         return epoch > 0 && epoch % EPOCHS_PER_GENERATION == 0;
     }

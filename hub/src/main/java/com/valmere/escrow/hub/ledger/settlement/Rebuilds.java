@@ -15,7 +15,7 @@ import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.wire.Report;
-import com.valmere.escrow.protocol.wire.StoreSeed;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -63,7 +63,7 @@ public final class Rebuilds {
     /** Returns the image without its large parts. */
     public RebuildsImage createSummary() {
         RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums().clearMergedHistories();
-        summary.getRebuildsBuilderList().forEach(Rebuilds::clearSeedLists);
+        summary.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
         return summary.build();
     }
 
@@ -81,7 +81,7 @@ public final class Rebuilds {
 
     public CommandResult.Builder rebuildStore(RebuildStore command) {
         Report report = command.getFinalReport();
-        StoreSeed seed = command.getSeed();
+        RestartPoint restartPoint = command.getRestartPoint();
         Session session = sessions.find(report.getStore());
         if (session == null) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
@@ -89,25 +89,25 @@ public final class Rebuilds {
         if (session.isLive()
                 || isAwaitingRetirement(session)
                 || report.getStartPosition() != session.getCursor()
-                || report.getEndPosition() != seed.getPosition()
-                || seed.getEpoch() <= session.getEpoch()
+                || report.getEndPosition() != restartPoint.getPosition()
+                || restartPoint.getEpoch() <= session.getEpoch()
                 || !hasRecordCount(report.getStore(), command.getMergedHistory().getRecordCount())) {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
-        Optional<String> defect = reportMerger.mergeFinalReport(session, report, seed.getEpoch());
+        Optional<String> defect = reportMerger.mergeFinalReport(session, report, restartPoint.getEpoch());
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
         RebuildsImage.Builder builder = image.toBuilder();
-        if (unusedIndex >= 0 && seed.getArchivedPosition() < report.getStartPosition()) {
+        if (unusedIndex >= 0 && restartPoint.getArchivedPosition() < report.getStartPosition()) {
             // A repeated command: the gap is still the same one.
-            builder.getRebuildsBuilder(unusedIndex).setSeed(seed);
+            builder.getRebuildsBuilder(unusedIndex).setRestartPoint(restartPoint);
         } else {
             lastIndexByStore.put(report.getStore(), builder.getRebuildsCount());
             builder.addRebuildsBuilder()
                     .setStore(report.getStore())
-                    .setSeed(seed)
+                    .setRestartPoint(restartPoint)
                     .setReportedPosition(report.getStartPosition())
                     .setHasOtherBranch(command.getHasOtherBranch())
                     .setRecordedAtMs(clock.getWallTimeMs());
@@ -182,8 +182,8 @@ public final class Rebuilds {
     }
 
     private boolean isSalvaging(Session session) {
-        StoreSeed seed = findSeed(session);
-        return seed != null && seed.getTarget() == StoreSeed.Target.TARGET_NONE;
+        RestartPoint restartPoint = findRestartPoint(session);
+        return restartPoint != null && restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
     }
 
     public Optional<MergedBranches.Builder> findBranches(int store) {
@@ -195,14 +195,14 @@ public final class Rebuilds {
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)
                     .forEach(branches::addRebuilds);
-            branches.getRebuildsBuilderList().forEach(Rebuilds::clearSeedLists);
-            return findSeed(session) == null
+            branches.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
+            return findRestartPoint(session) == null
                     ? branches
                     : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
         });
     }
 
-    public CommandResult.Builder bookGaps(BookGaps command) {
+    public CommandResult.Builder recordGapAdjustments(BookGaps command) {
         if (command.getFirstIndex() == image.getBookedCount() && command.getEndIndex() <= image.getRebuildsCount()) {
             image = image.toBuilder()
                     .setBookedCount(command.getEndIndex())
@@ -212,22 +212,25 @@ public final class Rebuilds {
         return Results.ofOk();
     }
 
-    /** Returns the seed that waits for the session's store, if any. */
-    public @Nullable StoreSeed findSeed(Session session) {
+    /** Returns the restart point that waits for the session's store, if any. */
+    public @Nullable RestartPoint findRestartPoint(Session session) {
         int index = findUnusedRebuild(session);
-        return index < 0 ? null : image.getRebuilds(index).getSeed();
+        return index < 0 ? null : image.getRebuilds(index).getRestartPoint();
     }
 
     private int findUnusedRebuild(Session session) {
         int index = lastIndexByStore.getOrDefault(session.getStore(), -1);
-        return index >= 0 && image.getRebuilds(index).getSeed().getEpoch() == session.getEpoch() ? index : -1;
+        return index >= 0 && image.getRebuilds(index).getRestartPoint().getEpoch() == session.getEpoch() ? index : -1;
     }
 
     private static boolean isAwaitingRetirement(Session session) {
         return session.isRetiring() && !session.isRetired();
     }
 
-    private static void clearSeedLists(StoreRebuild.Builder rebuild) {
-        rebuild.getSeedBuilder().clearTills().clearPendingDeliveryLines().clearVoidedIdentities();
+    private static void clearRestartPointLists(StoreRebuild.Builder rebuild) {
+        rebuild.getRestartPointBuilder()
+                .clearTills()
+                .clearPendingDeliveryLines()
+                .clearVoidedIdentities();
     }
 }

@@ -47,13 +47,13 @@ public final class SumApplier {
     }
 
     void applyWithoutGrants(KeySums sums) {
-        KeySumsReader.forEach(sums, sum -> applySum(parts.accounts().getOrPark(sum.key), sum));
+        KeySumsReader.forEach(sums, sum -> applySum(parts.accounts().getOrCreateUnregistered(sum.key), sum));
     }
 
     /** A key's grants directly follow its sums, while its row is in the CPU cache. */
     void applyWithGrants(KeySums sums, boolean isLastReport) {
         KeySumsReader.forEach(sums, keys -> parts.table().prefetch(keys, session), sum -> {
-            Escrow escrow = parts.accounts().getOrPark(sum.key);
+            Escrow escrow = parts.accounts().getOrCreateUnregistered(sum.key);
             long received = applySum(escrow, sum);
             if (escrow instanceof Item item) {
                 refillItem(item, sum, received, isLastReport);

@@ -9,7 +9,7 @@ import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.LocalLinks;
 import com.valmere.escrow.localcluster.LocalNetwork;
 import com.valmere.escrow.localcluster.TemporaryCluster;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier;
+import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
@@ -35,14 +35,14 @@ public final class TestChain implements AutoCloseable {
     private static final AtomicLong LAST_UNIQUE_NUMBER = new AtomicLong(7_000_000);
 
     private final Path supplierDirectory;
-    private final StandInSupplier supplier;
+    private final StubSupplier supplier;
     private final TemporaryCluster temporaryCluster;
     private final LocalCluster cluster;
     private final DeploymentClient client;
 
     private TestChain(int storeCount, boolean hasStoreProxies, Timeouts timeouts) throws IOException {
         supplierDirectory = Files.createTempDirectory("escrow-supplier-");
-        supplier = StandInSupplier.start(0, supplierDirectory.resolve("charges.jsonl"), true);
+        supplier = StubSupplier.start(0, supplierDirectory.resolve("charges.jsonl"), true);
         temporaryCluster = new TemporaryCluster(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 new ChainSettings(SHARD_COUNT, storeCount, timeouts, Receiver.ofDeduplicating(supplier.getUrl()), null),
@@ -86,7 +86,7 @@ public final class TestChain implements AutoCloseable {
     }
 
     /** Returns the receiver of the chain's supplier charges, which deduplicates by their idempotency keys. */
-    public StandInSupplier getSupplier() {
+    public StubSupplier getSupplier() {
         return supplier;
     }
 
@@ -156,7 +156,7 @@ public final class TestChain implements AutoCloseable {
     /** Restores every link and the supplier's behavior, and restarts every stopped node. */
     void restoreAll() throws IOException {
         getLinks().resetShapes(getLinks().getConditions().shapes().keySet());
-        supplier.setBehavior(_ -> StandInSupplier.Behavior.ACCEPT);
+        supplier.setBehavior(_ -> StubSupplier.Behavior.ACCEPT);
         cluster.startAll();
     }
 

@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
@@ -20,8 +20,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The processes, ports and files of one peer. Closing it, or the JVM's exit, kills the processes. */
-final class PeerProcesses implements AutoCloseable {
+/** The processes, ports and files of one baseline. Closing it, or the JVM's exit, kills the processes. */
+final class BaselineProcesses implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final String UNPRIVILEGED_USER = "nobody";
 
@@ -34,7 +34,7 @@ final class PeerProcesses implements AutoCloseable {
     /** PostgreSQL refuses to run as root. */
     private final boolean dropsPrivileges = "root".equals(System.getProperty("user.name"));
 
-    PeerProcesses(Path workDirectory, @Nullable Path programDirectory) throws IOException {
+    BaselineProcesses(Path workDirectory, @Nullable Path programDirectory) throws IOException {
         this.programDirectory = programDirectory;
         ports = PortReservation.reservePorts(NodeId.REPLICA_COUNT);
         directory = ScratchDirectory.createIn(workDirectory);
@@ -48,7 +48,7 @@ final class PeerProcesses implements AutoCloseable {
     }
 
     static String readResource(String name) throws IOException {
-        try (InputStream input = Objects.requireNonNull(PeerProcesses.class.getResourceAsStream(name), name)) {
+        try (InputStream input = Objects.requireNonNull(BaselineProcesses.class.getResourceAsStream(name), name)) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
@@ -138,7 +138,7 @@ final class PeerProcesses implements AutoCloseable {
 
     private CommandException createFailure(String problem) {
         try {
-            return new CommandException(problem + ". The peer's output:\n" + Files.readString(getLogFile()));
+            return new CommandException(problem + ". The database's output:\n" + Files.readString(getLogFile()));
         } catch (IOException e) {
             return new CommandException(problem, e);
         }

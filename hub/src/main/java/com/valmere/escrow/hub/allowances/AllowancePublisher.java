@@ -1,6 +1,6 @@
 package com.valmere.escrow.hub.allowances;
 
-import com.valmere.escrow.allowances.DirectoryReplica;
+import com.valmere.escrow.allowances.AllowanceReplica;
 import com.valmere.escrow.allowances.Page;
 import com.valmere.escrow.allowances.SegmentEncoder;
 import com.valmere.escrow.allowances.Subscription;
@@ -18,13 +18,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns this replica's allowance changes into directory segments, and mirrors the other shards' directories for the
+ * Turns this replica's allowance changes into segments, and mirrors the other shards' tables for the
  * stores that use this node as their gateway. Confined to the event loop.
  *
  * <p>Segments are labelled with Raft indexes, which all replicas of a shard share, so a store may switch hubs freely.
  */
-public final class DirectoryPublisher implements AllowanceListener {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryPublisher.class);
+public final class AllowancePublisher implements AllowanceListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AllowancePublisher.class);
     private static final long CHECK_INTERVAL_MS = 200;
     private static final long PUBLISH_INTERVAL_MS = 1_000;
 
@@ -33,7 +33,7 @@ public final class DirectoryPublisher implements AllowanceListener {
 
     private final NodeContext context;
     private final Ledger ledger;
-    private final DirectoryReplica directory;
+    private final AllowanceReplica allowances;
 
     /** Every change after {@link #changesFromIndex}. */
     private Long2LongOpenHashMap changes = new Long2LongOpenHashMap();
@@ -44,30 +44,30 @@ public final class DirectoryPublisher implements AllowanceListener {
     private long rebuildTimeMs;
     private boolean isPublishing;
 
-    private DirectoryPublisher(NodeContext context, Ledger ledger) {
+    private AllowancePublisher(NodeContext context, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
-        this.directory = new DirectoryReplica(context);
+        this.allowances = new AllowanceReplica(context);
         this.changesFromIndex = ledger.getAppliedIndex();
     }
 
     /** Call it before the replica starts, so that the changes that it replays are seen. */
-    public static DirectoryPublisher start(NodeContext context, Ledger ledger) {
-        DirectoryPublisher publisher = new DirectoryPublisher(context, ledger);
+    public static AllowancePublisher start(NodeContext context, Ledger ledger) {
+        AllowancePublisher publisher = new AllowancePublisher(context, ledger);
         ledger.setAllowanceListener(publisher);
         IntStream.rangeClosed(1, context.shardCount()).forEach(publisher::subscribeToShard);
         context.loop().scheduleRepeatedly(CHECK_INTERVAL_MS, publisher::publishIfDue);
         return publisher;
     }
 
-    /** Returns the ledger index of the last allowance change. Every connected store's directory reaches it. */
+    /** Returns the ledger index of the last allowance change. Every connected store's allowance table reaches it. */
     public long getLastChangeIndex() {
         return lastChangeIndex;
     }
 
     @Override
     public void onAllowanceChanged(long ledgerIndex, long accountKey, long allowance) {
-        if (ledgerIndex > directory.getLedgerIndex(context.id().group())) {
+        if (ledgerIndex > allowances.getLedgerIndex(context.id().group())) {
             changes.put(accountKey, allowance);
         } else {
             // The replica replays its log. Publishing that again would send it to every store.
@@ -91,11 +91,11 @@ public final class DirectoryPublisher implements AllowanceListener {
                 .filter(member -> !member.equals(local))
                 .toList();
         Subscription.Sources sources = new Subscription.Sources(local.equals(context.id()) ? null : local, remotes);
-        directory.subscribe(shard, shard, () -> sources);
+        allowances.subscribe(shard, shard, () -> sources);
     }
 
     private void publishIfDue() {
-        long publishedIndex = directory.getLedgerIndex(context.id().group());
+        long publishedIndex = allowances.getLedgerIndex(context.id().group());
         long nowMs = context.loop().getMonotonicTimeMs();
         if (isPublishing || nowMs < nextPublishTimeMs || ledger.getAppliedIndex() <= publishedIndex) {
             return;
@@ -135,13 +135,13 @@ public final class DirectoryPublisher implements AllowanceListener {
                 .whenComplete((_, _) -> view.close());
     }
 
-    /** If the segment is lost, the directory falls behind {@link #changesFromIndex}, like after any other gap. */
+    /** If the segment is lost, the allowance table falls behind {@link #changesFromIndex}, like after any other gap. */
     private void publishSegment(CompletableFuture<List<Page>> segment) {
         changes = new Long2LongOpenHashMap();
         changesFromIndex = ledger.getAppliedIndex();
         nextPublishTimeMs = context.loop().getMonotonicTimeMs() + PUBLISH_INTERVAL_MS;
         isPublishing = true;
-        segment.thenCompose(pages -> directory.append(context.id().group(), pages))
+        segment.thenCompose(pages -> allowances.append(context.id().group(), pages))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOGGER.error("cannot publish allowances", failure);

@@ -7,7 +7,7 @@ import com.valmere.escrow.hub.outbox.HttpSender;
 import com.valmere.escrow.hub.outbox.HttpSender.Answered;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.supplier.ChargeRecord.Charge;
-import com.valmere.escrow.localcluster.supplier.StandInSupplier.Behavior;
+import com.valmere.escrow.localcluster.supplier.StubSupplier.Behavior;
 import com.valmere.escrow.node.outbox.JdkHttpSender;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Tests the supplier together with the outbox's real HTTP sender. */
-class StandInSupplierTest {
+class StubSupplierTest {
     private final HttpSender sender = new JdkHttpSender();
 
     @TempDir
@@ -25,16 +25,16 @@ class StandInSupplierTest {
 
     @Test
     void deduplicatesAcrossARestartWithATornRecord() throws IOException {
-        try (StandInSupplier supplier = startSupplier(true)) {
+        try (StubSupplier supplier = startSupplier(true)) {
             assertThat(postCharge(supplier, "a", 5)).isEqualTo(new Answered(201));
         }
         Files.writeString(directory.resolve("record"), "{\"idempotency_k", StandardOpenOption.APPEND);
-        try (StandInSupplier supplier = startSupplier(true)) {
+        try (StubSupplier supplier = startSupplier(true)) {
             assertThat(postCharge(supplier, "a", 5)).isEqualTo(new Answered(200));
             assertThat(postCharge(supplier, "a", 6)).isEqualTo(new Answered(422));
             assertThat(postCharge(supplier, "b", 5)).isEqualTo(new Answered(201));
         }
-        try (StandInSupplier supplier = startSupplier(true)) {
+        try (StubSupplier supplier = startSupplier(true)) {
             assertThat(supplier.listCharges())
                     .extracting(Charge::idempotencyKey)
                     .containsExactly("a", "b");
@@ -43,7 +43,7 @@ class StandInSupplierTest {
 
     @Test
     void senderNeverRepeatsARequestWhoseReplyWasLostOnAReusedConnection() throws IOException {
-        try (StandInSupplier supplier = startSupplier(false)) {
+        try (StubSupplier supplier = startSupplier(false)) {
             postCharge(supplier, "a", 5);
             supplier.setBehavior(_ -> Behavior.LOSE_REPLY);
 
@@ -56,17 +56,17 @@ class StandInSupplierTest {
 
     @Test
     void senderReportsARefusedConnectionAsNotSent() throws IOException {
-        StandInSupplier supplier = startSupplier(true);
+        StubSupplier supplier = startSupplier(true);
         supplier.close();
 
         assertThat(postCharge(supplier, "a", 5)).isInstanceOf(HttpSender.NotSent.class);
     }
 
-    private StandInSupplier startSupplier(boolean deduplicates) throws IOException {
-        return StandInSupplier.start(0, directory.resolve("record"), deduplicates);
+    private StubSupplier startSupplier(boolean deduplicates) throws IOException {
+        return StubSupplier.start(0, directory.resolve("record"), deduplicates);
     }
 
-    private HttpSender.Result postCharge(StandInSupplier supplier, String key, int amount) {
+    private HttpSender.Result postCharge(StubSupplier supplier, String key, int amount) {
         return sender.post(new Receiver(supplier.getUrl(), 0), key, ("{\"amount\":" + amount + "}").getBytes(UTF_8))
                 .join();
     }

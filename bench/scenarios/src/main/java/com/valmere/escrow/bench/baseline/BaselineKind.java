@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.traffic.Traffic;
 import java.io.IOException;
@@ -7,29 +7,30 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The databases that can take a store's place in {@code bench store}. */
-public enum PeerKind {
+public enum BaselineKind {
     POSTGRES("initdb"),
     VALKEY("valkey-server");
 
     private final String program;
 
-    PeerKind(String program) {
+    BaselineKind(String program) {
         this.program = program;
     }
 
     public void requireInstalled(@Nullable Path programDirectory) {
-        PeerProcesses.findProgram(program, programDirectory);
+        BaselineProcesses.findProgram(program, programDirectory);
     }
 
     /** Starts three nodes on loopback with the products and accounts of {@code traffic}. */
-    public Peer startPeer(Path workDirectory, @Nullable Path programDirectory, Traffic traffic) throws IOException {
-        PeerProcesses processes = new PeerProcesses(workDirectory, programDirectory);
+    public Baseline startBaseline(Path workDirectory, @Nullable Path programDirectory, Traffic traffic)
+            throws IOException {
+        BaselineProcesses processes = new BaselineProcesses(workDirectory, programDirectory);
         try {
             Database database = switch (this) {
                 case POSTGRES -> PostgresDatabase.start(processes, traffic);
                 case VALKEY -> ValkeyDatabase.start(processes, traffic);
             };
-            return new Peer(this, processes, database, traffic);
+            return new Baseline(this, processes, database, traffic);
         } catch (IOException | RuntimeException e) {
             processes.close();
             throw e;

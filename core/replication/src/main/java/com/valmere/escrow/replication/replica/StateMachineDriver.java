@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * <p>Damage to a snapshot or a state file loses no vote and no acknowledged entry. The node therefore keeps its log,
  * stays out of the group, and is a full member again once either peer has sent a snapshot that the log continues.
  */
-final class StateKeeper<R> implements SnapshotServer.Owner {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StateKeeper.class);
+final class StateMachineDriver<R> implements SnapshotServer.Owner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineDriver.class);
 
     /** The replica that owns the state. */
     interface Owner {
@@ -69,7 +69,7 @@ final class StateKeeper<R> implements SnapshotServer.Owner {
     private int restoreCount;
     private int repairAttemptCount;
 
-    StateKeeper(
+    StateMachineDriver(
             NodeContext context,
             RaftSettings settings,
             StateMachine<R> stateMachine,

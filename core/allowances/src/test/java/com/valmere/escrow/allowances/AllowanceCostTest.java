@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Bounds what the directory costs a store. {@code -Ddirectory.accounts=12000000} prints the full chain's figures. */
-class DirectoryCostTest {
+class AllowanceCostTest {
     private static final int ACCOUNT_COUNT = Integer.getInteger("directory.accounts", 200_000);
     private static final int SHARD_COUNT = 8;
     private static final int PHASE_SECONDS = 300;
@@ -24,10 +24,10 @@ class DirectoryCostTest {
 
     private final Simulator simulator = new Simulator(1, SHARD_COUNT);
     private final RandomGenerator random = simulator.createRandom();
-    private final DirectoryReplica hub =
-            new DirectoryReplica(simulator.getHost(GATEWAY).start());
-    private final DirectoryReplica store =
-            new DirectoryReplica(simulator.getHost(STORE).start());
+    private final AllowanceReplica hub =
+            new AllowanceReplica(simulator.getHost(GATEWAY).start());
+    private final AllowanceReplica store =
+            new AllowanceReplica(simulator.getHost(STORE).start());
     private long ledgerIndex;
     private long linkSizeBytes;
 
@@ -95,8 +95,8 @@ class DirectoryCostTest {
     private void printHeapSize() {
         simulator.getHost(STORE).crash();
         long usedBytesBefore = measureUsedHeapBytes();
-        DirectoryReplica reloaded =
-                new DirectoryReplica(simulator.getHost(STORE).start());
+        AllowanceReplica reloaded =
+                new AllowanceReplica(simulator.getHost(STORE).start());
         System.out.printf("%d bytes of heap%n", measureUsedHeapBytes() - usedBytesBefore);
         assertThat(reloaded.getLedgerIndex(SHARD_COUNT)).isEqualTo(ledgerIndex);
     }

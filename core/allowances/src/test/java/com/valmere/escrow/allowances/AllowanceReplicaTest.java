@@ -31,12 +31,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two hubs publish one history in different batches, and a store's leader and follower fetch it. */
-class DirectoryReplicaTest {
+class AllowanceReplicaTest {
     private static final List<NodeId> HUBS = List.of(NodeId.ofHub(1, 1), NodeId.ofHub(2, 1));
     private static final NodeId LEADER = NodeId.ofStore(1, 1);
     private static final NodeId FOLLOWER = NodeId.ofStore(1, 2);
 
-    private final Map<NodeId, DirectoryReplica> replicas = new HashMap<>();
+    private final Map<NodeId, AllowanceReplica> replicas = new HashMap<>();
     private final Map<Long, NavigableMap<Long, Long>> allowanceHistories = new HashMap<>();
     private final List<long[]> changedKeysByIndex = new ArrayList<>();
     private Simulator simulator;
@@ -51,7 +51,7 @@ class DirectoryReplicaTest {
                 .map(key -> key + (1L << 60))
                 .toArray();
         HUBS.forEach(hub ->
-                replicas.put(hub, new DirectoryReplica(simulator.getHost(hub).start())));
+                replicas.put(hub, new AllowanceReplica(simulator.getHost(hub).start())));
         startStoreNode(LEADER);
         startStoreNode(FOLLOWER);
         changeAllowances(accountKeys);
@@ -59,7 +59,7 @@ class DirectoryReplicaTest {
     }
 
     private void startStoreNode(NodeId id) {
-        DirectoryReplica replica = new DirectoryReplica(simulator.getHost(id).start());
+        AllowanceReplica replica = new AllowanceReplica(simulator.getHost(id).start());
         replica.subscribe(
                 1,
                 1,
@@ -219,7 +219,7 @@ class DirectoryReplicaTest {
         };
         Disk disk = (Disk)
                 Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
-        ShardDirectory directory = new ShardDirectory(context.loop(), disk, 1);
+        ShardAllowances directory = new ShardAllowances(context.loop(), disk, 1);
         simulator.await(directory.append(SegmentEncoder.encode(0, 7, new long[] {1L << 32}, new long[] {500})));
         assertThat(disk.listFiles()).isNotEmpty();
 

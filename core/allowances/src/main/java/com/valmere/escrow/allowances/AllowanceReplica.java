@@ -2,7 +2,7 @@ package com.valmere.escrow.allowances;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.valmere.escrow.allowances.wire.DirectoryMessage;
+import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.allowances.wire.PageRequest;
 import com.valmere.escrow.allowances.wire.PageResponse;
 import com.valmere.escrow.protocol.Keys;
@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * A node's copy of every shard's roaming allowances. Hub nodes and store nodes alike fetch the pages that follow their
  * cursors, and serve the pages that they have. Confined to the event loop.
  */
-public final class DirectoryReplica {
+public final class AllowanceReplica {
     private static final String DIRECTORY_NAME = "allowances";
 
     /** A client has one response in flight, so this bounds what a transfer queues on a link. */
@@ -34,28 +34,28 @@ public final class DirectoryReplica {
 
     private final NodeContext context;
     private final SendBudget budget;
-    private final List<ShardDirectory> shards = new ArrayList<>();
+    private final List<ShardAllowances> shards = new ArrayList<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final Map<NodeId, PageRequest> longPolls = new LinkedHashMap<>();
     private Supplier<CompletableFuture<Void>> fallbackBarrier = () -> CompletableFuture.completedFuture(null);
 
-    public DirectoryReplica(NodeContext context) {
+    public AllowanceReplica(NodeContext context) {
         this.context = context;
         this.budget = new SendBudget(context.loop(), HUB_BYTES_PER_MS / context.shardCount());
         try {
             for (int shard = 1; shard <= context.shardCount(); shard++) {
-                shards.add(new ShardDirectory(context.loop(), openShardDirectory(context.disk(), shard), shard));
+                shards.add(new ShardAllowances(context.loop(), openShardAllowances(context.disk(), shard), shard));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create the directory " + DIRECTORY_NAME, e);
         }
-        context.network().subscribe(Channel.DIRECTORY, this::handleMessage);
+        context.network().subscribe(Channel.ALLOWANCES, this::handleMessage);
     }
 
     /** Durably deletes every page in the data directory {@code disk} of a stopped node. */
     public static void deleteFiles(Disk disk, int shardCount) throws IOException {
         for (int shard = 1; shard <= shardCount; shard++) {
-            Disk shardDirectory = openShardDirectory(disk, shard);
+            Disk shardDirectory = openShardAllowances(disk, shard);
             for (String name : shardDirectory.listFiles()) {
                 shardDirectory.delete(name);
             }
@@ -63,7 +63,9 @@ public final class DirectoryReplica {
         }
     }
 
-    /** Returns 0 for an account that the directory does not list. Reads one page of each segment, newest first. */
+    /**
+     * Returns 0 for an account that the allowance table does not list. Reads one page of each segment, newest first.
+     */
     public long getAllowance(long accountKey) {
         return getShard(Keys.getShard(accountKey, shards.size())).getAllowance(accountKey);
     }
@@ -80,7 +82,9 @@ public final class DirectoryReplica {
         return subscription;
     }
 
-    /** Answers a client whose fallback this node is only after {@code barrier} completes, and not at all if it fails. */
+    /**
+     * Answers a client whose fallback this node is only after {@code barrier} completes, and not at all if it fails.
+     */
     public void setFallbackBarrier(Supplier<CompletableFuture<Void>> barrier) {
         fallbackBarrier = barrier;
     }
@@ -90,13 +94,13 @@ public final class DirectoryReplica {
         return getShard(shard).append(pages).whenComplete((_, _) -> answerLongPolls());
     }
 
-    /** Deletes every page, so that the subscriptions fetch the directory from its start. */
+    /** Deletes every page, so that the subscriptions fetch the allowance table from its start. */
     public CompletableFuture<Void> clear() {
         return CompletableFuture.allOf(
-                shards.stream().map(ShardDirectory::clear).toArray(CompletableFuture<?>[]::new));
+                shards.stream().map(ShardAllowances::clear).toArray(CompletableFuture<?>[]::new));
     }
 
-    ShardDirectory getShard(int shard) {
+    ShardAllowances getShard(int shard) {
         return shards.get(shard - 1);
     }
 
@@ -106,12 +110,12 @@ public final class DirectoryReplica {
         polls.forEach(this::serveRequest);
     }
 
-    private static Disk openShardDirectory(Disk disk, int shard) throws IOException {
+    private static Disk openShardAllowances(Disk disk, int shard) throws IOException {
         return disk.openDirectory(DIRECTORY_NAME).openDirectory("shard-" + shard);
     }
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
-        DirectoryMessage message = DirectoryMessage.parseFrom(payload);
+        AllowanceMessage message = AllowanceMessage.parseFrom(payload);
         if (message.hasRequest()) {
             handleRequest(sender, message.getRequest());
         } else if (sender.role() == NodeId.Role.HUB || context.id().role() == NodeId.Role.STORE) {
@@ -155,7 +159,7 @@ public final class DirectoryReplica {
         PageResponse.Builder response = PageResponse.newBuilder();
         int sizeBytes = 0;
         for (PageRequest.ShardCursor requested : request.getCursorsList()) {
-            ShardDirectory shard = getShard(requested.getShard());
+            ShardAllowances shard = getShard(requested.getShard());
             PageResponse.ShardPages.Builder pages = PageResponse.ShardPages.newBuilder();
             Cursor cursor = new Cursor(
                     requested.getLedgerIndex(), requested.getAfterKey(), requested.getIsFull(), Long.MAX_VALUE);
@@ -176,8 +180,8 @@ public final class DirectoryReplica {
             context.network()
                     .send(
                             client,
-                            Channel.DIRECTORY,
-                            DirectoryMessage.newBuilder()
+                            Channel.ALLOWANCES,
+                            AllowanceMessage.newBuilder()
                                     .setResponse(response)
                                     .build()
                                     .toByteString());

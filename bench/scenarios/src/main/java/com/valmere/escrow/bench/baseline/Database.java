@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import java.util.function.ObjLongConsumer;
 

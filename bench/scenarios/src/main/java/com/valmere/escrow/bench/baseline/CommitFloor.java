@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.bench.load.Measurements;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.bench.check.Acknowledgements;
 import com.valmere.escrow.bench.check.Errors;
@@ -21,9 +21,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A running database in the role of one store. Its client blocks, so each session has a thread. */
-public final class Peer implements AutoCloseable {
-    private final PeerKind kind;
-    private final PeerProcesses processes;
+public final class Baseline implements AutoCloseable {
+    private final BaselineKind kind;
+    private final BaselineProcesses processes;
     private final Database database;
     private final Traffic traffic;
     private final ExecutorService threads;
@@ -34,7 +34,7 @@ public final class Peer implements AutoCloseable {
      */
     private final Deque<Database.Session> idleSessions = new ConcurrentLinkedDeque<>();
 
-    Peer(PeerKind kind, PeerProcesses processes, Database database, Traffic traffic) {
+    Baseline(BaselineKind kind, BaselineProcesses processes, Database database, Traffic traffic) {
         this.kind = kind;
         this.processes = processes;
         this.database = database;

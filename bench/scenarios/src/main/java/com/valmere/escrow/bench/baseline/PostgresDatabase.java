@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
@@ -23,7 +23,7 @@ final class PostgresDatabase implements Database {
     private static final int SESSION_COUNT = 64;
     private static final int FETCH_ROW_COUNT = 10_000;
 
-    private final PeerProcesses processes;
+    private final BaselineProcesses processes;
     private final int productCount;
 
     private interface SqlCall<T> {
@@ -34,24 +34,24 @@ final class PostgresDatabase implements Database {
         void readRow(ResultSet row) throws SQLException;
     }
 
-    private PostgresDatabase(PeerProcesses processes, int productCount) {
+    private PostgresDatabase(BaselineProcesses processes, int productCount) {
         this.processes = processes;
         this.productCount = productCount;
     }
 
-    static PostgresDatabase start(PeerProcesses processes, Traffic traffic) throws IOException {
+    static PostgresDatabase start(BaselineProcesses processes, Traffic traffic) throws IOException {
         PostgresDatabase database =
                 new PostgresDatabase(processes, traffic.getProducts().size());
         processes.runProgram(
                 "initdb", "--pgdata=node1", "--username=bench", "--auth=trust", "--no-locale", "--encoding=UTF8");
         Files.writeString(
                 processes.getDirectory().resolve("node1", "postgresql.conf"),
-                PeerProcesses.readResource("postgres.conf"),
+                BaselineProcesses.readResource("postgres.conf"),
                 StandardOpenOption.APPEND);
         for (int node = 1; node <= NodeId.REPLICA_COUNT; node++) {
             database.startNode(node);
         }
-        String schema = PeerProcesses.readResource("postgres.sql");
+        String schema = BaselineProcesses.readResource("postgres.sql");
         callUnchecked(() -> database.importTraffic(schema, traffic));
         database.waitForReplicas();
         return database;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * How far other nodes have announced each store's history: the two peer hubs, and the store's leader. Soft state,
  * confined to the event loop.
  */
-public final class SourceDirectory {
+public final class SourcePositions {
     /** A node, and the position that it announced last. */
     public record Source(NodeId node, long position) {}
 

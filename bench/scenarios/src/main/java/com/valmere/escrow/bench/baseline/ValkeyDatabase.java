@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
@@ -25,17 +25,17 @@ final class ValkeyDatabase implements Database {
     private static final int BATCH_SIZE = 10_000;
     private static final int TIMEOUT_MS = 60_000;
 
-    private final PeerProcesses processes;
+    private final BaselineProcesses processes;
     private final int productCount;
     private final String script;
 
-    private ValkeyDatabase(PeerProcesses processes, int productCount) throws IOException {
+    private ValkeyDatabase(BaselineProcesses processes, int productCount) throws IOException {
         this.processes = processes;
         this.productCount = productCount;
-        this.script = PeerProcesses.readResource("valkey.lua");
+        this.script = BaselineProcesses.readResource("valkey.lua");
     }
 
-    static ValkeyDatabase start(PeerProcesses processes, Traffic traffic) throws IOException {
+    static ValkeyDatabase start(BaselineProcesses processes, Traffic traffic) throws IOException {
         ValkeyDatabase database =
                 new ValkeyDatabase(processes, traffic.getProducts().size());
         for (int node = 1; node <= NodeId.REPLICA_COUNT; node++) {
@@ -131,7 +131,7 @@ final class ValkeyDatabase implements Database {
                         + (node > 1 ? "replicaof 127.0.0.1 " + processes.getPort(1) : "");
         Files.writeString(
                 processes.getDirectory().resolve(name + ".conf"),
-                PeerProcesses.readResource("valkey.conf") + ownSettings);
+                BaselineProcesses.readResource("valkey.conf") + ownSettings);
         processes.startServer("valkey-server", name + ".conf");
         processes.waitUntil(name + " is ready", () -> {
             try (Jedis connection = connect(node)) {

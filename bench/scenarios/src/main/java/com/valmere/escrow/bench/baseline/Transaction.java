@@ -1,4 +1,4 @@
-package com.valmere.escrow.bench.peer;
+package com.valmere.escrow.bench.baseline;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
@@ -32,7 +32,7 @@ record Transaction(
                 create(request, traffic, sale.lines(), 1, sale.accountKey(), sale.earnPoints(), sale.redeemPoints());
             case Operation.Return goods ->
                 create(request, traffic, goods.lines(), -1, goods.accountKey(), -goods.reversePoints(), 0);
-            default -> throw new IllegalArgumentException("a peer takes only sales and returns, got: " + request);
+            default -> throw new IllegalArgumentException("a baseline takes only sales and returns, got: " + request);
         };
     }
 

@@ -2,7 +2,7 @@ package com.valmere.escrow.replication.gate;
 
 import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.io.MessageFiles;
-import com.valmere.escrow.replication.wire.DiskSeal;
+import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.NodeId;
@@ -11,14 +11,15 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable state of the {@link RejoinGate}. A data directory is sealed while its marker file, which is written once,
- * has the change stamp that the seal file records, and its log has reached the record that its progress file names.
+ * The durable state of the {@link RejoinGate}. A data directory is trusted while its marker file, which is written
+ * once, has the change stamp that the trust record holds, and its log has reached the record that its progress file
+ * names.
  *
- * <p>A copy over the existing files that keeps their times, as by {@code cp -a}, changes their metadata exactly as {@code
- * chown} does. But it leaves the progress file, whose name no earlier copy holds.
+ * <p>A copy over the existing files that keeps their times, as by {@code cp -a}, changes their metadata exactly as
+ * {@code chown} does. But it leaves the progress file, whose name no earlier copy holds.
  */
-public final class DiskSeals {
-    private static final String SEAL_FILE = "raft-seal";
+public final class DiskTrust {
+    private static final String TRUST_RECORD_FILE = "raft-seal";
     private static final String MARKER_FILE = "raft-marker";
     private static final String PROGRESS_DIRECTORY = "raft-progress";
 
@@ -28,28 +29,30 @@ public final class DiskSeals {
     private @Nullable String progressFileName;
 
     /** Throws if the directory belongs to another node. */
-    public DiskSeals(Disk disk, NodeId id) throws IOException {
+    public DiskTrust(Disk disk, NodeId id) throws IOException {
         this.disk = disk;
         this.id = id;
-        DiskSeal seal = MessageFiles.readMessage(disk, SEAL_FILE, DiskSeal.parser());
-        if (seal != null && !seal.getNodeId().equals(id.toString())) {
-            throw new IOException("the data directory belongs to " + seal.getNodeId() + ", not to " + id);
+        TrustRecord trustRecord = MessageFiles.readMessage(disk, TRUST_RECORD_FILE, TrustRecord.parser());
+        if (trustRecord != null && !trustRecord.getNodeId().equals(id.toString())) {
+            throw new IOException("the data directory belongs to " + trustRecord.getNodeId() + ", not to " + id);
         }
         this.progressDirectory = disk.openDirectory(PROGRESS_DIRECTORY);
     }
 
-    /** Returns the node to which the directory belongs, or null if it has no seal. */
+    /** Returns the node to which the directory belongs, or null if it has no trust record. */
     public static @Nullable NodeId findOwner(Disk disk) throws IOException {
-        DiskSeal seal = MessageFiles.readMessage(disk, SEAL_FILE, DiskSeal.parser());
-        return seal == null ? null : NodeId.parse(seal.getNodeId());
+        TrustRecord trustRecord = MessageFiles.readMessage(disk, TRUST_RECORD_FILE, TrustRecord.parser());
+        return trustRecord == null ? null : NodeId.parse(trustRecord.getNodeId());
     }
 
     public static boolean isFormatted(Disk disk) {
-        return disk.exists(SEAL_FILE);
+        return disk.exists(TRUST_RECORD_FILE);
     }
 
-    /** Seals a directory whose log is durable up to {@code recordNumber}. A sealed one changes its role atomically. */
-    public void writeSeal(DiskSeal.Role role, long recordNumber) throws IOException {
+    /**
+     * Trusts a directory whose log is durable up to {@code recordNumber}. A trusted one changes its role atomically.
+     */
+    public void markTrusted(TrustRecord.Role role, long recordNumber) throws IOException {
         recordProgress(recordNumber);
         progressDirectory.syncDirectory();
         if (!disk.exists(MARKER_FILE)) {
@@ -59,30 +62,30 @@ public final class DiskSeals {
                 marker.sync();
             }
         }
-        DiskSeal seal = DiskSeal.newBuilder()
+        TrustRecord trustRecord = TrustRecord.newBuilder()
                 .setNodeId(id.toString())
                 .setMarkerStamp(disk.getChangeStamp(MARKER_FILE))
                 .setRole(role)
                 .build();
-        MessageFiles.writeMessage(disk, SEAL_FILE, seal);
+        MessageFiles.writeMessage(disk, TRUST_RECORD_FILE, trustRecord);
     }
 
-    public void breakSeal() throws IOException {
+    public void revokeTrust() throws IOException {
         disk.delete(MARKER_FILE);
         disk.syncDirectory();
     }
 
-    /** Returns null unless the directory, whose log ends at {@code recordNumber}, is sealed. */
-    DiskSeal.@Nullable Role findSealedRole(long recordNumber) throws IOException {
-        DiskSeal seal = MessageFiles.readMessage(disk, SEAL_FILE, DiskSeal.parser());
-        if (seal == null
+    /** Returns null unless the directory, whose log ends at {@code recordNumber}, is trusted. */
+    TrustRecord.@Nullable Role findTrustedRole(long recordNumber) throws IOException {
+        TrustRecord trustRecord = MessageFiles.readMessage(disk, TRUST_RECORD_FILE, TrustRecord.parser());
+        if (trustRecord == null
                 || !disk.exists(MARKER_FILE)
-                || !seal.getMarkerStamp().equals(disk.getChangeStamp(MARKER_FILE))) {
+                || !trustRecord.getMarkerStamp().equals(disk.getChangeStamp(MARKER_FILE))) {
             return null;
         }
         boolean hasLostRecords = progressDirectory.listFiles().stream()
                 .anyMatch(name -> name.matches("\\d{1,18}") && Long.parseLong(name) > recordNumber);
-        return hasLostRecords ? null : seal.getRole();
+        return hasLostRecords ? null : trustRecord.getRole();
     }
 
     /** Names the progress file after the durable {@code recordNumber}. It is a lower bound, so it needs no sync. */

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
  * A supplier for demonstrations and tests: an HTTP server on loopback that records each POST durably before it answers,
  * and lists its record on GET. It serves as a compensation webhook too. Thread-safe.
  */
-public final class StandInSupplier implements Closeable {
+public final class StubSupplier implements Closeable {
     private static final int MAX_BODY_SIZE_BYTES = 64 << 10;
 
     /** What the supplier does with one POST. */
@@ -44,16 +44,16 @@ public final class StandInSupplier implements Closeable {
     private final AtomicInteger requestCount = new AtomicInteger();
     private volatile Function<JsonNode, Behavior> behaviorByBody = _ -> Behavior.ACCEPT;
 
-    private StandInSupplier(HttpServer server, ChargeRecord record, boolean deduplicates) {
+    private StubSupplier(HttpServer server, ChargeRecord record, boolean deduplicates) {
         this.server = server;
         this.record = record;
         this.deduplicates = deduplicates;
     }
 
     /** Listens on {@code port}, or on any free port if it is 0. Unless {@code deduplicates}, every POST is a charge. */
-    public static StandInSupplier start(int port, Path recordFile, boolean deduplicates) throws IOException {
+    public static StubSupplier start(int port, Path recordFile, boolean deduplicates) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-        StandInSupplier supplier = new StandInSupplier(server, new ChargeRecord(recordFile), deduplicates);
+        StubSupplier supplier = new StubSupplier(server, new ChargeRecord(recordFile), deduplicates);
         server.createContext("/", supplier::handleExchange);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();

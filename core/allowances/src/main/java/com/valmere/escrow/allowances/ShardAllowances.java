@@ -13,13 +13,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One shard's directory on this node. Confined to the event loop, which reads an immutable view while writes run in the
- * background, one at a time.
+ * One shard's allowance table on this node. Confined to the event loop, which reads an immutable view while writes run
+ * in the background, one at a time.
  *
  * <p>The content can be fetched again, so a disk failure never halts the node: it falls back to what is intact.
  */
-final class ShardDirectory {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ShardDirectory.class);
+final class ShardAllowances {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardAllowances.class);
     private static final long DELETION_RETRY_DELAY_MS = 5_000;
 
     private final EventLoop loop;
@@ -30,7 +30,7 @@ final class ShardDirectory {
     private boolean needsLoad;
 
     /** Blocks until the files are loaded, so that a node that restarts during a cut has its allowances at once. */
-    ShardDirectory(EventLoop loop, Disk disk, int shard) {
+    ShardAllowances(EventLoop loop, Disk disk, int shard) {
         this.loop = loop;
         this.shard = shard;
         this.log = new SegmentLog(disk);
@@ -114,7 +114,7 @@ final class ShardDirectory {
             try {
                 file.close();
             } catch (IOException e) {
-                LOGGER.warn("cannot close a file of the allowance directory of shard {}", shard, e);
+                LOGGER.warn("cannot close a file of the allowance table of shard {}", shard, e);
             }
         }
     }
@@ -126,7 +126,7 @@ final class ShardDirectory {
     }
 
     private void recordFailure(Throwable cause) {
-        LOGGER.warn("the allowance directory of shard {} will be reloaded: {}", shard, cause.toString());
+        LOGGER.warn("the allowance table of shard {} will be reloaded: {}", shard, cause.toString());
         needsLoad = true;
     }
 }
