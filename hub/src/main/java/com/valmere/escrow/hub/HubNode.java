@@ -55,7 +55,7 @@ public final class HubNode implements Node {
         this.context = context;
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
-        AllowancePublisher allowances = AllowancePublisher.start(context, ledger);
+        AllowancePublisher allowances = AllowancePublisher.start(context, archiveContext, ledger);
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);

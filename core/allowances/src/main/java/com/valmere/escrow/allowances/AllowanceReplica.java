@@ -3,8 +3,6 @@ package com.valmere.escrow.allowances;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.wire.AllowanceMessage;
-import com.valmere.escrow.allowances.wire.PageRequest;
-import com.valmere.escrow.allowances.wire.PageResponse;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
@@ -13,49 +11,44 @@ import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * A node's copy of every shard's roaming allowances. Hub nodes and store nodes alike fetch the pages that follow their
- * cursors, and serve the pages that they have. Confined to the event loop.
+ * cursors, and serve the pages that they have. Confined to the event loop, except for {@link #getLedgerIndex}.
  */
 public final class AllowanceReplica {
     private static final String DIRECTORY_NAME = "allowances";
 
-    /** A client has one response in flight, so this bounds what a transfer queues on a link. */
-    private static final int MAX_RESPONSE_SIZE_BYTES = 256 << 10;
-
-    /** 1 Gbit/s for all nodes of a hub together: about three times what 1,800 stores fetch at the peak rate. */
-    private static final double HUB_BYTES_PER_MS = 125_000;
+    /** Of each shard, at a hub. They cover about a quarter of an hour. A store's nodes do not lag behind each other. */
+    private static final int MAX_SUPERSEDED_FILE_COUNT = 32;
 
     private final NodeContext context;
-    private final SendBudget budget;
+    private final PageServer server;
     private final List<ShardAllowances> shards = new ArrayList<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
-    private final Map<NodeId, PageRequest> longPolls = new LinkedHashMap<>();
-    private Supplier<CompletableFuture<Void>> fallbackBarrier = () -> CompletableFuture.completedFuture(null);
 
     public AllowanceReplica(NodeContext context) {
         this.context = context;
-        this.budget = new SendBudget(context.loop(), HUB_BYTES_PER_MS / context.shardCount());
+        int maxSupersededFileCount = context.id().role() == NodeId.Role.HUB ? MAX_SUPERSEDED_FILE_COUNT : 0;
         try {
             for (int shard = 1; shard <= context.shardCount(); shard++) {
-                shards.add(new ShardAllowances(context.loop(), openShardAllowances(context.disk(), shard), shard));
+                shards.add(new ShardAllowances(
+                        context.loop(), openShardDirectory(context.disk(), shard), shard, maxSupersededFileCount));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create the directory " + DIRECTORY_NAME, e);
         }
+        this.server = new PageServer(context, shards);
         context.network().subscribe(Channel.ALLOWANCES, this::handleMessage);
     }
 
     /** Durably deletes every page in the data directory {@code disk} of a stopped node. */
     public static void deleteFiles(Disk disk, int shardCount) throws IOException {
         for (int shard = 1; shard <= shardCount; shard++) {
-            Disk shardDirectory = openShardAllowances(disk, shard);
+            Disk shardDirectory = openShardDirectory(disk, shard);
             for (String name : shardDirectory.listFiles()) {
                 shardDirectory.delete(name);
             }
@@ -86,7 +79,7 @@ public final class AllowanceReplica {
      * Answers a client whose fallback this node is only after {@code barrier} completes, and not at all if it fails.
      */
     public void setFallbackBarrier(Supplier<CompletableFuture<Void>> barrier) {
-        fallbackBarrier = barrier;
+        server.setFallbackBarrier(barrier);
     }
 
     /** Stores {@code pages} and passes them on. Completes with whether any of them was new. */
@@ -105,87 +98,21 @@ public final class AllowanceReplica {
     }
 
     void answerLongPolls() {
-        Map<NodeId, PageRequest> polls = new LinkedHashMap<>(longPolls);
-        longPolls.clear();
-        polls.forEach(this::serveRequest);
+        server.answerLongPolls();
     }
 
-    private static Disk openShardAllowances(Disk disk, int shard) throws IOException {
+    private static Disk openShardDirectory(Disk disk, int shard) throws IOException {
         return disk.openDirectory(DIRECTORY_NAME).openDirectory("shard-" + shard);
     }
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
         AllowanceMessage message = AllowanceMessage.parseFrom(payload);
         if (message.hasRequest()) {
-            handleRequest(sender, message.getRequest());
+            server.handleRequest(sender, message.getRequest());
         } else if (sender.role() == NodeId.Role.HUB || context.id().role() == NodeId.Role.STORE) {
             for (Subscription subscription : subscriptions) {
                 subscription.handleResponse(sender, message.getResponse());
             }
         }
-    }
-
-    private void handleRequest(NodeId client, PageRequest request) throws InvalidProtocolBufferException {
-        if (request.getCursorsCount() > shards.size()
-                || request.getCursorsList().stream().anyMatch(c -> c.getShard() < 1 || c.getShard() > shards.size())) {
-            throw new InvalidProtocolBufferException("a page request names a shard outside 1 to " + shards.size());
-        }
-        longPolls.remove(client);
-        if (!request.getIsLongPoll()) {
-            fallbackBarrier.get().thenRun(() -> serveRequest(client, request));
-        } else {
-            serveRequest(client, request);
-        }
-    }
-
-    private void serveRequest(NodeId client, PageRequest request) {
-        Runnable answer = () -> {
-            if (!tryAnswer(client, request) && request.getIsLongPoll()) {
-                longPolls.put(client, request);
-            }
-        };
-        if (crossesStoreLink(client)) {
-            budget.runWhenAllowed(client, answer);
-        } else {
-            answer.run();
-        }
-    }
-
-    private boolean crossesStoreLink(NodeId client) {
-        return client.role() != context.id().role();
-    }
-
-    private boolean tryAnswer(NodeId client, PageRequest request) {
-        PageResponse.Builder response = PageResponse.newBuilder();
-        int sizeBytes = 0;
-        for (PageRequest.ShardCursor requested : request.getCursorsList()) {
-            ShardAllowances shard = getShard(requested.getShard());
-            PageResponse.ShardPages.Builder pages = PageResponse.ShardPages.newBuilder();
-            Cursor cursor = new Cursor(
-                    requested.getLedgerIndex(), requested.getAfterKey(), requested.getIsFull(), Long.MAX_VALUE);
-            for (Page page; sizeBytes < MAX_RESPONSE_SIZE_BYTES && (page = shard.findNextPage(cursor)) != null; ) {
-                pages.addFrames(page.getFrame());
-                sizeBytes += page.getFrame().size();
-                cursor = cursor.advance(page);
-            }
-            if (pages.getFramesCount() > 0) {
-                response.addShards(pages.setShard(requested.getShard()));
-            }
-        }
-        if (crossesStoreLink(client)) {
-            budget.chargeBytes(sizeBytes);
-        }
-        if (sizeBytes > 0) {
-            response.setHasMore(sizeBytes >= MAX_RESPONSE_SIZE_BYTES);
-            context.network()
-                    .send(
-                            client,
-                            Channel.ALLOWANCES,
-                            AllowanceMessage.newBuilder()
-                                    .setResponse(response)
-                                    .build()
-                                    .toByteString());
-        }
-        return sizeBytes > 0;
     }
 }

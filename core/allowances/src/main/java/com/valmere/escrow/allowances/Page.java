@@ -5,18 +5,24 @@ import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.wire.PageBody;
+import com.valmere.escrow.protocol.block.ColumnCodec;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The unit of storage and of transfer: up to {@link #MAX_ENTRY_COUNT} allowances in key order. Immutable.
  *
- * <p>Its frame is the body's size, the body's CRC-32C and a {@link PageBody}. Nodes pass frames on unchanged.
+ * <p>Its frame is the body's size, the body's CRC-32C and a {@link PageBody}. Nodes pass frames on unchanged, except to
+ * a node that reads only version 1.
  */
 public final class Page {
-    static final int VERSION = 1;
+    static final int UNCOMPRESSED_VERSION = 1;
+    public static final int VERSION = 2;
     static final int HEADER_SIZE_BYTES = 2 * Integer.BYTES;
     static final int MAX_BODY_SIZE_BYTES = 16 << 10;
-    static final int MAX_ENTRY_COUNT = 512;
+    static final int MAX_ENTRY_COUNT = 1_024;
     static final long MAX_KEY = -1;
 
     private final ByteString frame;
@@ -46,7 +52,7 @@ public final class Page {
             throw new InvalidProtocolBufferException("an allowance page fails its checksum");
         }
         PageBody body = PageBody.parseFrom(bytes);
-        if (body.getVersion() != VERSION || !isWellFormed(body)) {
+        if (body.getVersion() != VERSION && !isWellFormedVersion1(body)) {
             throw new InvalidProtocolBufferException(
                     "an allowance page of version " + body.getVersion() + " is unreadable");
         }
@@ -73,36 +79,75 @@ public final class Page {
         return body.getLastKey();
     }
 
-    int getEntryCount() {
-        return body.getLevelIndexes().size();
-    }
-
-    long[] decodeKeys() {
-        long[] keys = new long[getEntryCount()];
-        byte[] gaps = body.getKeyGaps().toByteArray();
-        int offset = 0;
-        for (int entry = 0; entry < keys.length; entry++) {
-            long gap = 0;
-            for (int end = entry * body.getGapSizeBytes(); offset < end; offset++) {
-                gap = gap << Byte.SIZE | Byte.toUnsignedLong(gaps[offset]);
-            }
-            keys[entry] = entry == 0 ? body.getFirstKey() : keys[entry - 1] + gap;
+    long[] decodeKeys() throws IOException {
+        if (body.getLevelsCount() == 0) {
+            return LongArrays.EMPTY_ARRAY;
+        }
+        long[] gaps = decodeColumn(body.getKeyGaps(), body.getGapSizeBytes());
+        long[] keys = new long[gaps.length + 1];
+        keys[0] = body.getFirstKey();
+        for (int i = 0; i < gaps.length; i++) {
+            keys[i + 1] = keys[i] + gaps[i];
         }
         return keys;
     }
 
-    long getAllowance(int entry) {
-        return body.getLevels(Byte.toUnsignedInt(body.getLevelIndexes().byteAt(entry)));
+    /** Returns the allowances of the page's {@code keyCount} keys. */
+    long[] decodeAllowances(int keyCount) throws IOException {
+        long[] values = decodeColumn(body.getLevelIndexes(), Byte.BYTES);
+        if (values.length != keyCount || Arrays.stream(values).anyMatch(i -> i < 0 || i >= body.getLevelsCount())) {
+            throw new InvalidProtocolBufferException("the level indexes of an allowance page do not match its "
+                    + keyCount + " keys and " + body.getLevelsCount() + " levels");
+        }
+        Arrays.setAll(values, i -> body.getLevels((int) values[i]));
+        return values;
     }
 
-    private static boolean isWellFormed(PageBody body) {
-        ByteString levelIndexes = body.getLevelIndexes();
-        for (int entry = 0; entry < levelIndexes.size(); entry++) {
-            if (Byte.toUnsignedInt(levelIndexes.byteAt(entry)) >= body.getLevelsCount()) {
-                return false;
+    /** Returns the same page in version 1. */
+    Page decompress() throws IOException {
+        if (body.getVersion() == UNCOMPRESSED_VERSION) {
+            return this;
+        }
+        long[] gaps = ColumnCodec.decodeColumn(body.getKeyGaps(), MAX_ENTRY_COUNT);
+        long gapBits = Arrays.stream(gaps).reduce(0, (bits, gap) -> bits | gap);
+        int gapSizeBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(gapBits), Byte.SIZE);
+        long[] levelIndexes = ColumnCodec.decodeColumn(body.getLevelIndexes(), MAX_ENTRY_COUNT);
+        return of(body.toBuilder()
+                .setVersion(UNCOMPRESSED_VERSION)
+                .setGapSizeBytes(gapSizeBytes)
+                .setKeyGaps(encodeFixedWidth(gaps, gapSizeBytes))
+                .setLevelIndexes(encodeFixedWidth(levelIndexes, Byte.BYTES))
+                .build());
+    }
+
+    private long[] decodeColumn(ByteString column, int uncompressedWidthBytes) throws IOException {
+        if (body.getVersion() == VERSION) {
+            return ColumnCodec.decodeColumn(column, MAX_ENTRY_COUNT);
+        }
+        byte[] bytes = column.toByteArray();
+        long[] values = new long[bytes.length / Math.max(1, uncompressedWidthBytes)];
+        for (int i = 0, offset = 0; i < values.length; i++) {
+            for (int endOffset = offset + uncompressedWidthBytes; offset < endOffset; offset++) {
+                values[i] = values[i] << Byte.SIZE | Byte.toUnsignedLong(bytes[offset]);
             }
         }
-        long gapCount = Math.max(0, levelIndexes.size() - 1);
-        return body.getGapSizeBytes() >= 0 && body.getKeyGaps().size() == gapCount * body.getGapSizeBytes();
+        return values;
+    }
+
+    private static ByteString encodeFixedWidth(long[] values, int widthBytes) {
+        ByteBuffer bytes = ByteBuffer.allocate(values.length * widthBytes);
+        for (long value : values) {
+            for (int shift = (widthBytes - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+                bytes.put((byte) (value >>> shift));
+            }
+        }
+        return ByteString.copyFrom(bytes.flip());
+    }
+
+    private static boolean isWellFormedVersion1(PageBody body) {
+        long gapCount = Math.max(0, body.getLevelIndexes().size() - 1);
+        return body.getVersion() == UNCOMPRESSED_VERSION
+                && body.getGapSizeBytes() >= 0
+                && body.getKeyGaps().size() == gapCount * body.getGapSizeBytes();
     }
 }

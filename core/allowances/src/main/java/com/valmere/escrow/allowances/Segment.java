@@ -1,9 +1,12 @@
 package com.valmere.escrow.allowances;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.valmere.escrow.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A run of pages in a file that covers every key, for the changes in {@code (fromIndex, toIndex]}. Immutable. Memory
@@ -15,9 +18,7 @@ record Segment(DiskFile file, long fromIndex, long toIndex, long[] lastKeys, lon
     static final long ABSENT = -1;
 
     static Page readPage(DiskFile file, long offset, int sizeBytes) throws IOException {
-        ByteBuffer frame = ByteBuffer.allocate(sizeBytes);
-        file.read(offset, frame);
-        return Page.parse(UnsafeByteOperations.unsafeWrap(frame.array()));
+        return Page.parse(readBytes(file, offset, sizeBytes));
     }
 
     boolean isFull() {
@@ -30,6 +31,30 @@ record Segment(DiskFile file, long fromIndex, long toIndex, long[] lastKeys, lon
 
     Page readPage(int pageIndex) throws IOException {
         return readPage(file, offsets[pageIndex], (int) (offsets[pageIndex + 1] - offsets[pageIndex]));
+    }
+
+    long getSizeBytes() {
+        return offsets[getPageCount()] - offsets[0];
+    }
+
+    boolean hasChangesAfter(long ledgerIndex) {
+        return fromIndex <= ledgerIndex && ledgerIndex < toIndex;
+    }
+
+    /** Returns the pages from {@code firstIndex} on until they reach {@code sizeBytes}, with one read. */
+    List<Page> readPages(int firstIndex, int sizeBytes) throws IOException {
+        long startOffset = offsets[firstIndex];
+        int endIndex = firstIndex + 1;
+        while (endIndex < getPageCount() && offsets[endIndex] - startOffset < sizeBytes) {
+            endIndex++;
+        }
+        ByteString frames = readBytes(file, startOffset, (int) (offsets[endIndex] - startOffset));
+        List<Page> pages = new ArrayList<>();
+        for (int i = firstIndex; i < endIndex; i++) {
+            pages.add(Page.parse(
+                    frames.substring((int) (offsets[i] - startOffset), (int) (offsets[i + 1] - startOffset))));
+        }
+        return pages;
     }
 
     /** Returns the index of the first page whose range reaches {@code key}. */
@@ -53,9 +78,15 @@ record Segment(DiskFile file, long fromIndex, long toIndex, long[] lastKeys, lon
         long[] keys = page.decodeKeys();
         for (int entry = 0; entry < keys.length; entry++) {
             if (keys[entry] == accountKey) {
-                return page.getAllowance(entry);
+                return page.decodeAllowances(keys.length)[entry];
             }
         }
         return ABSENT;
+    }
+
+    private static ByteString readBytes(DiskFile file, long offset, int sizeBytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+        file.read(offset, buffer);
+        return UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 }

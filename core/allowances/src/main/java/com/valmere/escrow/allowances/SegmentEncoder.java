@@ -1,13 +1,14 @@
 package com.valmere.escrow.allowances;
 
-import com.google.protobuf.ByteString;
 import com.valmere.escrow.allowances.wire.PageBody;
+import com.valmere.escrow.protocol.block.ColumnCodec;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Cuts allowances that arrive in key order into the pages of one segment. */
 public final class SegmentEncoder {
@@ -21,7 +22,7 @@ public final class SegmentEncoder {
     private final PageSink sink;
     private final PageBody.Builder body;
     private final long[] keys = new long[Page.MAX_ENTRY_COUNT];
-    private final byte[] levelIndexes = new byte[Page.MAX_ENTRY_COUNT];
+    private final long[] levelIndexes = new long[Page.MAX_ENTRY_COUNT];
     private final Long2IntOpenHashMap indexByLevel = new Long2IntOpenHashMap();
     private int entryCount;
 
@@ -33,16 +34,20 @@ public final class SegmentEncoder {
                 .setToIndex(toIndex);
     }
 
-    /** Encodes the changes in {@code (fromIndex, toIndex]}: parallel arrays in any order, which this overwrites. */
+    /** Encodes the changes in {@code (fromIndex, toIndex]}: parallel arrays, in which the last allowance of a key counts. */
     public static List<Page> encode(long fromIndex, long toIndex, long[] accountKeys, long[] allowances)
             throws IOException {
         // Flipping the sign bit makes a signed sort produce unsigned order.
-        Arrays.setAll(accountKeys, i -> accountKeys[i] ^ Long.MIN_VALUE);
-        LongArrays.radixSort(accountKeys, allowances);
+        long[] sortKeys =
+                Arrays.stream(accountKeys).map(key -> key ^ Long.MIN_VALUE).toArray();
+        int[] order = IntStream.range(0, accountKeys.length).toArray();
+        LongArrays.radixSortIndirect(order, sortKeys, true);
         List<Page> pages = new ArrayList<>();
         SegmentEncoder encoder = new SegmentEncoder(fromIndex, toIndex, pages::add);
-        for (int i = 0; i < accountKeys.length; i++) {
-            encoder.add(accountKeys[i] ^ Long.MIN_VALUE, allowances[i]);
+        for (int i = 0; i < order.length; i++) {
+            if (i + 1 == order.length || accountKeys[order[i + 1]] != accountKeys[order[i]]) {
+                encoder.add(accountKeys[order[i]], allowances[order[i]]);
+            }
         }
         encoder.finish();
         return pages;
@@ -61,7 +66,7 @@ public final class SegmentEncoder {
             body.addLevels(allowance);
         }
         keys[entryCount] = accountKey;
-        levelIndexes[entryCount++] = (byte) levelIndex;
+        levelIndexes[entryCount++] = levelIndex;
     }
 
     void finish() throws IOException {
@@ -69,23 +74,12 @@ public final class SegmentEncoder {
     }
 
     private void emitPage(long lastKey) throws IOException {
-        long gapBits = 0;
-        for (int entry = 1; entry < entryCount; entry++) {
-            gapBits |= keys[entry] - keys[entry - 1];
-        }
-        int gapSizeBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(gapBits), Byte.SIZE);
-        byte[] gaps = new byte[Math.max(0, entryCount - 1) * gapSizeBytes];
-        int offset = 0;
-        for (int entry = 1; entry < entryCount; entry++) {
-            for (int shift = (gapSizeBytes - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-                gaps[offset++] = (byte) ((keys[entry] - keys[entry - 1]) >>> shift);
-            }
-        }
+        long[] gaps = new long[Math.max(0, entryCount - 1)];
+        Arrays.setAll(gaps, i -> keys[i + 1] - keys[i]);
         sink.accept(Page.of(body.setLastKey(lastKey)
                 .setFirstKey(keys[0])
-                .setGapSizeBytes(gapSizeBytes)
-                .setKeyGaps(ByteString.copyFrom(gaps))
-                .setLevelIndexes(ByteString.copyFrom(levelIndexes, 0, entryCount))
+                .setKeyGaps(ColumnCodec.encodeColumn(gaps))
+                .setLevelIndexes(ColumnCodec.encodeColumn(Arrays.copyOf(levelIndexes, entryCount)))
                 .build()));
         body.setAfterKey(lastKey).clearLevels();
         indexByLevel.clear();

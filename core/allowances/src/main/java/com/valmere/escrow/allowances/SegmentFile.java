@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /** A file of pages that form complete segments, and perhaps one unfinished segment at its end. Not thread-safe. */
@@ -23,6 +24,10 @@ final class SegmentFile {
         this.name = name;
         this.file = file;
         this.cursor = Cursor.ofIndex(ledgerIndex);
+    }
+
+    static long sumSizes(Collection<SegmentFile> files) {
+        return files.stream().mapToLong(SegmentFile::getSizeBytes).sum();
     }
 
     String getName() {

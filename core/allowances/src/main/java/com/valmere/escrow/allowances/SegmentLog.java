@@ -21,23 +21,26 @@ final class SegmentLog {
 
     /**
      * Two files are merged once they are at most this many times larger than all newer ones together. A node that lags
-     * into a merged file must fetch all of it, so this ratio bounds what it fetches in excess of what it lacks.
+     * beyond the {@link SupersededFiles} must fetch a whole merged file, so this ratio bounds what it fetches in excess.
      */
     private static final int MAX_MERGE_RATIO = 4;
 
     private final Disk disk;
     private final List<SegmentFile> files = new ArrayList<>();
     private final List<DiskFile> retiredFiles = new ArrayList<>();
+    private final SupersededFiles supersededFiles;
     private long nextFileNumber;
 
-    SegmentLog(Disk disk) {
+    SegmentLog(Disk disk, int maxSupersededFileCount) {
         this.disk = disk;
+        this.supersededFiles = new SupersededFiles(maxSupersededFileCount, retiredFiles::add);
     }
 
     /** Discards what memory holds, and reads the files again. */
     void load() throws IOException {
         files.forEach(file -> retiredFiles.add(file.getFile()));
         files.clear();
+        supersededFiles.trimFiles(0);
         for (String name : disk.listFiles()) {
             if (name.matches("\\d{18}")) {
                 nextFileNumber = Long.parseLong(name) + 1;
@@ -64,6 +67,7 @@ final class SegmentLog {
     }
 
     void deleteAllFiles() throws IOException {
+        supersededFiles.trimFiles(0);
         while (!files.isEmpty()) {
             deleteFile(files.size() - 1);
         }
@@ -80,7 +84,7 @@ final class SegmentLog {
                 segments.add(segment);
             }
         }
-        return new ShardView(segments, getCursor());
+        return new ShardView(segments, supersededFiles.listSegments(), getCursor());
     }
 
     /** Returns the handles that only earlier views use. The caller closes them once it has dropped those views. */
@@ -134,6 +138,7 @@ final class SegmentLog {
         if (!files.isEmpty()) {
             syncLastFile();
             mergeSealedFiles();
+            supersededFiles.trimFiles(SegmentFile.sumSizes(files));
         }
         String name = String.format(Locale.ROOT, "%018d", nextFileNumber++);
         files.add(new SegmentFile(name, disk.openFile(name), getCursor().ledgerIndex()));
@@ -177,8 +182,11 @@ final class SegmentLog {
             retiredFiles.add(output);
             throw e;
         }
-        retiredFiles.add(files.set(olderIndex, merged).getFile());
-        deleteFile(olderIndex + 1);
+        files.set(olderIndex, merged);
+        SegmentFile newer = files.remove(olderIndex + 1);
+        supersededFiles.addFile(older);
+        supersededFiles.addFile(newer);
+        disk.delete(newer.getName());
     }
 
     private void deleteFile(int index) throws IOException {

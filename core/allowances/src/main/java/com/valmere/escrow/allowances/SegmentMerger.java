@@ -1,5 +1,6 @@
 package com.valmere.escrow.allowances;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -24,7 +25,7 @@ final class SegmentMerger {
             Reader reader = readers.remove();
             if (reader.key != previousKey) {
                 previousKey = reader.key;
-                encoder.add(reader.key, reader.page.getAllowance(reader.entry));
+                encoder.add(reader.key, reader.allowances[reader.entry]);
             }
             if (reader.advance()) {
                 readers.add(reader);
@@ -35,16 +36,14 @@ final class SegmentMerger {
 
     private static final class Reader implements Comparable<Reader> {
         private final Segment segment;
-        private int pageIndex;
-        private Page page;
-        private long[] keys;
+        private int pageIndex = -1;
+        private long[] keys = LongArrays.EMPTY_ARRAY;
+        private long[] allowances = LongArrays.EMPTY_ARRAY;
         private int entry = -1;
         private long key;
 
-        Reader(Segment segment) throws IOException {
+        Reader(Segment segment) {
             this.segment = segment;
-            this.page = segment.readPage(0);
-            this.keys = page.decodeKeys();
         }
 
         /** Moves to the next larger key. Pages that came from different servers may overlap. */
@@ -56,8 +55,9 @@ final class SegmentMerger {
                         return true;
                     }
                 } else if (++pageIndex < segment.getPageCount()) {
-                    page = segment.readPage(pageIndex);
+                    Page page = segment.readPage(pageIndex);
                     keys = page.decodeKeys();
+                    allowances = page.decodeAllowances(keys.length);
                     entry = -1;
                 } else {
                     return false;

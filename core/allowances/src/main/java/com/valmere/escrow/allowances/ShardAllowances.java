@@ -1,14 +1,15 @@
 package com.valmere.escrow.allowances;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,15 +26,15 @@ final class ShardAllowances {
     private final EventLoop loop;
     private final int shard;
     private final SegmentLog log;
-    private ShardView view = ShardView.EMPTY;
+    private volatile ShardView view = ShardView.EMPTY;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(false);
     private boolean needsLoad;
 
     /** Blocks until the files are loaded, so that a node that restarts during a cut has its allowances at once. */
-    ShardAllowances(EventLoop loop, Disk disk, int shard) {
+    ShardAllowances(EventLoop loop, Disk disk, int shard, int maxSupersededFileCount) {
         this.loop = loop;
         this.shard = shard;
-        this.log = new SegmentLog(disk);
+        this.log = new SegmentLog(disk, maxSupersededFileCount);
         try {
             log.load();
             installView();
@@ -42,6 +43,7 @@ final class ShardAllowances {
         }
     }
 
+    /** Any thread may call this. */
     Cursor getCursor() {
         return view.cursor();
     }
@@ -55,14 +57,28 @@ final class ShardAllowances {
         }
     }
 
-    @Nullable
-    Page findNextPage(Cursor client) {
+    /** Returns the frames that a node at {@code client} needs next, until they reach {@code sizeBytes}. */
+    List<ByteString> readNextFrames(Cursor client, int sizeBytes, boolean mayBeCompressed) {
+        List<ByteString> frames = new ArrayList<>();
+        Cursor cursor = client;
+        int remainingBytes = sizeBytes;
         try {
-            return view.findNextPage(client);
+            while (remainingBytes > 0) {
+                List<Page> pages = view.readNextPages(cursor, remainingBytes);
+                if (pages.isEmpty()) {
+                    break;
+                }
+                for (int i = 0; i < pages.size() && remainingBytes > 0; i++) {
+                    Page page = mayBeCompressed ? pages.get(i) : pages.get(i).decompress();
+                    frames.add(page.getFrame());
+                    remainingBytes -= page.getFrame().size();
+                    cursor = cursor.advance(page);
+                }
+            }
         } catch (IOException e) {
             repairFiles(e);
-            return null;
         }
+        return frames;
     }
 
     /** Completes, never exceptionally, with whether any page continued the cursor. Callers await it before the next. */

@@ -106,6 +106,7 @@ public final class Subscription {
 
     private void sendRequest(NodeId server) {
         PageRequest.Builder request = PageRequest.newBuilder()
+                .setMaxPageVersion(Page.VERSION)
                 .setIsLongPoll(server.equals(sources.get().primary()));
         for (int shard = firstShard; shard <= lastShard; shard++) {
             request.addCursors(replica.getShard(shard).getCursor().toShardCursor(shard));

@@ -113,6 +113,15 @@ class AllowanceReplicaTest {
         }
     }
 
+    private AtomicLong countBytesFromHubs() {
+        AtomicLong sentSizeBytes = new AtomicLong();
+        simulator.getNetwork().addFilter((sender, _, _, payload) -> {
+            sentSizeBytes.addAndGet(HUBS.contains(sender) ? payload.size() : 0);
+            return true;
+        });
+        return sentSizeBytes;
+    }
+
     private void awaitCurrentIndex(NodeId node) {
         simulator.runUntil(() -> replicas.get(node).getLedgerIndex(1) == changedKeysByIndex.size(), 600_000);
     }
@@ -174,11 +183,7 @@ class AllowanceReplicaTest {
     void transferResumesAcrossCutsAndHubs() throws IOException {
         startChain(1, 200_000);
         simulator.getNetwork().setConditions(LinkConditions.LOCAL.withRoundTripMs(600));
-        AtomicLong sentSizeBytes = new AtomicLong();
-        simulator.getNetwork().addFilter((sender, _, _, payload) -> {
-            sentSizeBytes.addAndGet(HUBS.contains(sender) ? payload.size() : 0);
-            return true;
-        });
+        AtomicLong sentSizeBytes = countBytesFromHubs();
         for (NodeId hub : HUBS.reversed()) {
             simulator.runFor(1_200);
             SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(HUBS::contains);
@@ -191,6 +196,42 @@ class AllowanceReplicaTest {
 
         assertThat(sentSizeBytes.get()).isLessThan(accountKeys.length * 11L);
         assertNoAllowanceIsOlderThanIndex(LEADER, pickAccounts(2_000));
+    }
+
+    @Test
+    void aStoreThatLagsIntoAMergedFileFetchesOnlyWhatItLacks() throws IOException {
+        startChain(1, 20_000);
+        for (int round = 0; round < 8; round++) {
+            awaitCurrentIndex(LEADER);
+            SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(HUBS::contains);
+            for (int step = 0; step < 100; step++) {
+                changeAllowances(pickAccounts(100));
+                publishAtAllHubs();
+            }
+            AtomicLong sentSizeBytes = countBytesFromHubs();
+            cut.heal();
+            awaitCurrentIndex(LEADER);
+
+            assertThat(sentSizeBytes.get()).isLessThan(100 * 100 * 11L);
+            assertNoAllowanceIsOlderThanIndex(LEADER, pickAccounts(200));
+        }
+    }
+
+    @Test
+    void aSlowLinkCarriesEachPageOnce() throws IOException {
+        startChain(1, 100_000);
+        awaitCurrentIndex(LEADER);
+        simulator
+                .getNetwork()
+                .setConditions((sender, _) ->
+                        HUBS.contains(sender) ? LinkConditions.LOCAL.withBytesPerSecond(40_000) : LinkConditions.LOCAL);
+        AtomicLong sentSizeBytes = countBytesFromHubs();
+
+        changeAllowances(accountKeys);
+        publishAtAllHubs();
+        awaitCurrentIndex(LEADER);
+
+        assertThat(sentSizeBytes.get()).isLessThan(accountKeys.length * 8L);
     }
 
     @Test
@@ -219,7 +260,7 @@ class AllowanceReplicaTest {
         };
         Disk disk = (Disk)
                 Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
-        ShardAllowances directory = new ShardAllowances(context.loop(), disk, 1);
+        ShardAllowances directory = new ShardAllowances(context.loop(), disk, 1, 0);
         simulator.await(directory.append(SegmentEncoder.encode(0, 7, new long[] {1L << 32}, new long[] {500})));
         assertThat(disk.listFiles()).isNotEmpty();
 
@@ -233,7 +274,7 @@ class AllowanceReplicaTest {
         Page page = SegmentEncoder.encode(3, 7, new long[] {(1L << 32) + 300, 1L << 32}, new long[] {0, 500})
                 .getFirst();
 
-        assertThat(HexFormat.of().formatHex(page.getFrame().toByteArray()))
+        assertThat(HexFormat.of().formatHex(page.decompress().getFrame().toByteArray()))
                 .isEqualTo("00000024c1bf11f608011003180729ffffffffffffffff30808080801038024202012c4a03f4030052020001");
     }
 }

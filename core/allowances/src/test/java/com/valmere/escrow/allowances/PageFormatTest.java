@@ -4,31 +4,58 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.wire.PageBody;
+import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A page has the same bytes on disk and between nodes. */
 class PageFormatTest {
     private static final String GOLDEN_PAGE =
             "000000237e4baaeb08011003180929ffffffffffffffff3005380242040001012c4a03f403605203000100";
+    private static final String GOLDEN_PAGE_OF_VERSION_2 =
+            "000000289aa6087e08021003180929ffffffffffffffff30054208020202012c0200014a03f403605206030103000100";
 
     @Test
-    void readsTheGoldenPageOfVersion1() throws InvalidProtocolBufferException {
+    void readsTheGoldenPageOfVersion1() throws IOException {
         Page page = Page.parse(ByteString.fromHex(GOLDEN_PAGE));
 
         assertThat(List.of(page.getFromIndex(), page.getToIndex())).containsExactly(3L, 9L);
         assertThat(page.decodeKeys()).containsExactly(5, 6, 306);
-        assertThat(IntStream.range(0, page.getEntryCount()).mapToObj(page::getAllowance))
-                .containsExactly(500L, 96L, 500L);
+        assertThat(page.decodeAllowances(3)).containsExactly(500, 96, 500);
+    }
+
+    @Test
+    void writesTheGoldenPageOfVersion2() throws IOException {
+        Page page = SegmentEncoder.encode(3, 9, new long[] {306, 6, 5, 6}, new long[] {500, 80, 500, 96})
+                .getFirst();
+
+        assertThat(HexFormat.of().formatHex(page.getFrame().toByteArray())).isEqualTo(GOLDEN_PAGE_OF_VERSION_2);
+        assertThat(page.decompress().getFrame()).isEqualTo(ByteString.fromHex(GOLDEN_PAGE));
+    }
+
+    @Test
+    void theLargestPageFitsVersion1() throws IOException {
+        long[] keys = LongStream.range(0, Page.MAX_ENTRY_COUNT)
+                .map(i -> i == 0 ? 1 : (1L << 62) + 1_000 * i * i)
+                .toArray();
+        long[] allowances = LongStream.range(0, keys.length)
+                .map(i -> Long.MAX_VALUE - i % 255)
+                .toArray();
+        Page compressed = SegmentEncoder.encode(0, 1, keys, allowances).getFirst();
+
+        for (Page page : List.of(compressed, Page.parse(compressed.decompress().getFrame()))) {
+            assertThat(page.decodeKeys()).isEqualTo(keys);
+            assertThat(page.decodeAllowances(keys.length)).isEqualTo(allowances);
+        }
     }
 
     @Test
     void rejectsALaterVersion() {
-        Page page = Page.of(PageBody.newBuilder().setVersion(2).build());
+        Page page = Page.of(PageBody.newBuilder().setVersion(3).build());
 
-        assertThatThrownBy(() -> Page.parse(page.getFrame())).hasMessageContaining("version 2");
+        assertThatThrownBy(() -> Page.parse(page.getFrame())).hasMessageContaining("version 3");
     }
 }

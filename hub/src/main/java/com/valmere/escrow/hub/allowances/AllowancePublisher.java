@@ -7,9 +7,10 @@ import com.valmere.escrow.allowances.Subscription;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.ledger.accounts.AllowanceListener;
 import com.valmere.escrow.hub.ledger.accounts.AllowanceView;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns this replica's allowance changes into segments, and mirrors the other shards' tables for the
- * stores that use this node as their gateway. Confined to the event loop.
+ * stores that use this node as their gateway. Confined to the ledger's event loop; the table has another.
  *
  * <p>Segments are labelled with Raft indexes, which all replicas of a shard share, so a store may switch hubs freely.
  */
@@ -31,31 +32,47 @@ public final class AllowancePublisher implements AllowanceListener {
     /** A rebuild makes stores fetch the whole shard again, so the other hubs first get this long to fill a gap. */
     private static final long REBUILD_DELAY_MS = 2 * Subscription.RETRY_INTERVAL_MS;
 
+    /** More changes than this in one interval, over all shards, are four times the peak rate. */
+    private static final int STORM_CHANGE_COUNT = 200_000;
+
+    /** A storm changes each account several times. Waiting sends it once, and leaves the links to the backlogs. */
+    private static final long STORM_DELAY_MS = 20_000;
+
+    /** Bounds the memory of the changes while the disk hangs. Half as many end the wait for a storm. */
+    private static final int MAX_CHANGE_COUNT = 8_000_000;
+
     private final NodeContext context;
+    private final EventLoop tableLoop;
     private final Ledger ledger;
     private final AllowanceReplica allowances;
 
-    /** Every change after {@link #changesFromIndex}. */
-    private Long2LongOpenHashMap changes = new Long2LongOpenHashMap();
+    /** Every change after {@link #changesFromIndex}, in order. A hash table would cost each merged key a cache miss. */
+    private LongArrayList changedKeys = new LongArrayList();
+
+    private LongArrayList changedAllowances = new LongArrayList();
 
     private long changesFromIndex;
     private long lastChangeIndex;
     private long nextPublishTimeMs;
     private long rebuildTimeMs;
+    private boolean hasImportedAccounts;
     private boolean isPublishing;
 
-    private AllowancePublisher(NodeContext context, Ledger ledger) {
+    private AllowancePublisher(NodeContext context, NodeContext tableContext, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
-        this.allowances = new AllowanceReplica(context);
+        this.tableLoop = tableContext.loop();
+        this.allowances = new AllowanceReplica(tableContext);
         this.changesFromIndex = ledger.getAppliedIndex();
     }
 
     /** Call it before the replica starts, so that the changes that it replays are seen. */
-    public static AllowancePublisher start(NodeContext context, Ledger ledger) {
-        AllowancePublisher publisher = new AllowancePublisher(context, ledger);
+    public static AllowancePublisher start(NodeContext context, NodeContext tableContext, Ledger ledger) {
+        AllowancePublisher publisher = new AllowancePublisher(context, tableContext, ledger);
         ledger.setAllowanceListener(publisher);
-        IntStream.rangeClosed(1, context.shardCount()).forEach(publisher::subscribeToShard);
+        tableContext
+                .loop()
+                .execute(() -> IntStream.rangeClosed(1, context.shardCount()).forEach(publisher::subscribeToShard));
         context.loop().scheduleRepeatedly(CHECK_INTERVAL_MS, publisher::publishIfDue);
         return publisher;
     }
@@ -67,22 +84,33 @@ public final class AllowancePublisher implements AllowanceListener {
 
     @Override
     public void onAllowanceChanged(long ledgerIndex, long accountKey, long allowance) {
-        if (ledgerIndex > allowances.getLedgerIndex(context.id().group())) {
-            changes.put(accountKey, allowance);
+        if (ledgerIndex <= allowances.getLedgerIndex(context.id().group()) || changedKeys.size() >= MAX_CHANGE_COUNT) {
+            // In the first case the replica replays its log. Publishing that again would send it to every store.
+            discardChanges(ledgerIndex);
         } else {
-            // The replica replays its log. Publishing that again would send it to every store.
-            changes.clear();
-            changesFromIndex = ledgerIndex;
+            changedKeys.add(accountKey);
+            changedAllowances.add(allowance);
         }
         lastChangeIndex = ledgerIndex;
     }
 
     @Override
+    public void onAccountsImported() {
+        hasImportedAccounts = true;
+    }
+
+    @Override
     public void onAllowancesReplaced() {
-        changes = new Long2LongOpenHashMap();
-        changesFromIndex = ledger.getAppliedIndex();
+        discardChanges(ledger.getAppliedIndex());
         lastChangeIndex = changesFromIndex;
         rebuildTimeMs = context.loop().getMonotonicTimeMs() + REBUILD_DELAY_MS;
+    }
+
+    private void discardChanges(long throughIndex) {
+        changedKeys = new LongArrayList();
+        changedAllowances = new LongArrayList();
+        changesFromIndex = throughIndex;
+        hasImportedAccounts = false;
     }
 
     private void subscribeToShard(int shard) {
@@ -97,7 +125,9 @@ public final class AllowancePublisher implements AllowanceListener {
     private void publishIfDue() {
         long publishedIndex = allowances.getLedgerIndex(context.id().group());
         long nowMs = context.loop().getMonotonicTimeMs();
-        if (isPublishing || nowMs < nextPublishTimeMs || ledger.getAppliedIndex() <= publishedIndex) {
+        if (isPublishing
+                || nowMs < nextPublishTimeMs + (isStormMerging() ? STORM_DELAY_MS : 0)
+                || ledger.getAppliedIndex() <= publishedIndex) {
             return;
         }
         if (publishedIndex >= changesFromIndex) {
@@ -107,16 +137,20 @@ public final class AllowancePublisher implements AllowanceListener {
         }
     }
 
+    private boolean isStormMerging() {
+        return !hasImportedAccounts
+                && changedKeys.size() > STORM_CHANGE_COUNT / context.shardCount()
+                && changedKeys.size() < MAX_CHANGE_COUNT / 2;
+    }
+
     private CompletableFuture<List<Page>> encodeChanges() {
         long fromIndex = changesFromIndex;
         long toIndex = ledger.getAppliedIndex();
-        Long2LongOpenHashMap batch = changes;
+        LongArrayList keys = changedKeys;
+        LongArrayList allowances = changedAllowances;
         return context.loop()
-                .runInBackground(() -> SegmentEncoder.encode(
-                        fromIndex,
-                        toIndex,
-                        batch.keySet().toLongArray(),
-                        batch.values().toLongArray()));
+                .runInBackground(
+                        () -> SegmentEncoder.encode(fromIndex, toIndex, keys.toLongArray(), allowances.toLongArray()));
     }
 
     private CompletableFuture<List<Page>> encodeAllAllowances() {
@@ -137,11 +171,13 @@ public final class AllowancePublisher implements AllowanceListener {
 
     /** If the segment is lost, the allowance table falls behind {@link #changesFromIndex}, like after any other gap. */
     private void publishSegment(CompletableFuture<List<Page>> segment) {
-        changes = new Long2LongOpenHashMap();
-        changesFromIndex = ledger.getAppliedIndex();
+        discardChanges(ledger.getAppliedIndex());
         nextPublishTimeMs = context.loop().getMonotonicTimeMs() + PUBLISH_INTERVAL_MS;
         isPublishing = true;
-        segment.thenCompose(pages -> allowances.append(context.id().group(), pages))
+        segment.thenCompose(pages -> Futures.callOnLoop(
+                        tableLoop,
+                        context.loop(),
+                        () -> allowances.append(context.id().group(), pages)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOGGER.error("cannot publish allowances", failure);

@@ -72,6 +72,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         long oldCap = shard.settings.getRoamingAllowanceCap();
         CommandResult result = shard.apply(index, command);
         shard.sessions.drainUrgentStores(urgentDirectiveListener);
+        if (command.hasImportAccounts()) {
+            allowanceListener.onAccountsImported();
+        }
         if (shard.settings.getRoamingAllowanceCap() != oldCap) {
             allowanceListener.onAllowancesReplaced();
         }

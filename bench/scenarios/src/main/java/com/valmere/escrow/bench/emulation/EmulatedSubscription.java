@@ -51,7 +51,10 @@ final class EmulatedSubscription {
         if (server != null) {
             AllowanceMessage.Builder message = AllowanceMessage.newBuilder();
             for (int shard = 1; shard <= cursors.length; shard++) {
-                message.getRequestBuilder().setIsLongPoll(true).addCursors(cursors[shard - 1].toShardCursor(shard));
+                message.getRequestBuilder()
+                        .setIsLongPoll(true)
+                        .setMaxPageVersion(Page.VERSION)
+                        .addCursors(cursors[shard - 1].toShardCursor(shard));
             }
             context.network().send(server, Channel.ALLOWANCES, message.build().toByteString());
         }

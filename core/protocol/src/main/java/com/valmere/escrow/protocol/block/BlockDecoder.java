@@ -95,7 +95,7 @@ public final class BlockDecoder {
         long remainingBytes = MAX_PLANES_SIZE_BYTES;
         try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
             for (Column column : Column.values()) {
-                ColumnReader reader = new ColumnReader(column, input, decompressor, remainingBytes);
+                ColumnReader reader = new ColumnReader(column.name(), input, decompressor, remainingBytes);
                 remainingBytes -= reader.getSizeBytes();
                 columns.put(column, reader);
             }

@@ -132,9 +132,7 @@ public final class BlockEncoder {
         items.writeTo(getWriter(Column.ITEM_DICTIONARY), getWriter(Column.ITEM));
         accounts.writeTo(getWriter(Column.ACCOUNT_DICTIONARY), getWriter(Column.ACCOUNT));
         ByteString.Output body = ByteString.newOutput();
-        // The planes have no long repeats. Short matches cost more than the Huffman codes that they replace.
-        try (ZstdCompressCtx compressor =
-                new ZstdCompressCtx().setLevel(1).setMinMatch(7).setHashLog(6)) {
+        try (ZstdCompressCtx compressor = ColumnWriter.createCompressor()) {
             CodedOutputStream output = CodedOutputStream.newInstance(body);
             for (ColumnWriter column : columns.values()) {
                 column.writeTo(output, compressor);

@@ -7,19 +7,19 @@ import java.io.IOException;
 
 /** Reads what a {@link ColumnWriter} wrote. */
 final class ColumnReader {
-    private final Column column;
+    private final String name;
     private final byte[][] planes;
     private final int length;
     private int index;
 
     /** Allocates at most {@code maxSizeBytes}, whatever the input says. */
-    ColumnReader(Column column, CodedInputStream input, ZstdDecompressCtx decompressor, long maxSizeBytes)
+    ColumnReader(String name, CodedInputStream input, ZstdDecompressCtx decompressor, long maxSizeBytes)
             throws IOException {
-        this.column = column;
+        this.name = name;
         length = input.readUInt32();
         int planeCount = input.readUInt32();
         if (length < 0 || planeCount < 0 || planeCount > Long.BYTES || (long) length * planeCount > maxSizeBytes) {
-            throw new MalformedBlockException(column + " has length " + length + " and " + planeCount + " planes");
+            throw new MalformedBlockException(name + " has length " + length + " and " + planeCount + " planes");
         }
         planes = new byte[planeCount][];
         for (int plane = 0; plane < planeCount; plane++) {
@@ -27,10 +27,10 @@ final class ColumnReader {
             try {
                 planes[plane] = stored.length < length ? decompressor.decompress(stored, length) : stored;
             } catch (ZstdException e) {
-                throw new MalformedBlockException(column + " has an invalid zstd frame", e);
+                throw new MalformedBlockException(name + " has an invalid zstd frame", e);
             }
             if (planes[plane].length != length) {
-                throw new MalformedBlockException(column + " has a plane whose length is not " + length);
+                throw new MalformedBlockException(name + " has a plane whose length is not " + length);
             }
         }
     }
@@ -45,7 +45,7 @@ final class ColumnReader {
 
     long read() throws MalformedBlockException {
         if (index == length) {
-            throw new MalformedBlockException(column + " ends after " + length + " values");
+            throw new MalformedBlockException(name + " ends after " + length + " values");
         }
         long value = 0;
         for (int plane = 0; plane < planes.length; plane++) {
@@ -53,6 +53,17 @@ final class ColumnReader {
         }
         index++;
         return value;
+    }
+
+    /** Returns the whole column, whatever has been read of it. */
+    long[] readAll() {
+        long[] values = new long[length];
+        for (int plane = 0; plane < planes.length; plane++) {
+            for (int i = 0; i < length; i++) {
+                values[i] |= (planes[plane][i] & 0xFFL) << (plane * Byte.SIZE);
+            }
+        }
+        return values;
     }
 
     long readSigned() throws MalformedBlockException {
@@ -63,7 +74,7 @@ final class ColumnReader {
     int readBelow(int bound) throws MalformedBlockException {
         long value = read();
         if (value < 0 || value >= bound) {
-            throw new MalformedBlockException(column + " has value " + value + ", expected less than " + bound);
+            throw new MalformedBlockException(name + " has value " + value + ", expected less than " + bound);
         }
         return (int) value;
     }

@@ -18,6 +18,11 @@ final class ColumnWriter {
     private int capacity = 64;
     private int length;
 
+    /** The planes have no long repeats. Short matches cost more than the Huffman codes that they replace. */
+    static ZstdCompressCtx createCompressor() {
+        return new ZstdCompressCtx().setLevel(1).setMinMatch(7).setHashLog(6);
+    }
+
     int getLength() {
         return length;
     }

@@ -15,4 +15,7 @@ public interface AllowanceListener {
 
     /** Any allowance may have changed: a snapshot was restored, or the cap was changed. */
     void onAllowancesReplaced();
+
+    /** The last command was an import, whose client waits until the stores have its allowances. */
+    default void onAccountsImported() {}
 }

@@ -1,0 +1,117 @@
+package com.valmere.escrow.allowances;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.allowances.wire.AllowanceMessage;
+import com.valmere.escrow.allowances.wire.PageRequest;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.NodeId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers requests for pages from a node's files, and keeps the long polls. Confined to the event loop. */
+final class PageServer {
+    /** A client has one response in flight, so this bounds what a transfer queues on a link. */
+    private static final int MAX_RESPONSE_SIZE_BYTES = 256 << 10;
+
+    /** 2.5 Gbit/s for all nodes of a hub together, which sends 12 million allowances to 600 stores in under 30 s. */
+    private static final double HUB_BYTES_PER_MS = 312_500;
+
+    /** 256 kbit/s. */
+    private static final int SLOWEST_LINK_BYTES_PER_MS = 32;
+
+    private record Answer(PageRequest request, long latestArrivalTimeMs) {}
+
+    private final NodeContext context;
+    private final List<ShardAllowances> shards;
+    private final SendBudget budget;
+    private final Map<NodeId, PageRequest> longPolls = new LinkedHashMap<>();
+    private final Map<NodeId, Answer> lastAnswerByStoreNode = new HashMap<>();
+    private Supplier<CompletableFuture<Void>> fallbackBarrier = () -> CompletableFuture.completedFuture(null);
+
+    PageServer(NodeContext context, List<ShardAllowances> shards) {
+        this.context = context;
+        this.shards = shards;
+        this.budget = new SendBudget(context.loop(), HUB_BYTES_PER_MS / context.shardCount());
+        context.network().addDisconnectListener(lastAnswerByStoreNode::remove);
+    }
+
+    void setFallbackBarrier(Supplier<CompletableFuture<Void>> barrier) {
+        fallbackBarrier = barrier;
+    }
+
+    void answerLongPolls() {
+        Map<NodeId, PageRequest> polls = new LinkedHashMap<>(longPolls);
+        longPolls.clear();
+        polls.forEach(this::serveRequest);
+    }
+
+    void handleRequest(NodeId client, PageRequest request) throws InvalidProtocolBufferException {
+        if (request.getCursorsCount() > shards.size()
+                || request.getCursorsList().stream().anyMatch(c -> c.getShard() < 1 || c.getShard() > shards.size())) {
+            throw new InvalidProtocolBufferException("a page request names a shard outside 1 to " + shards.size());
+        }
+        if (mayAnswerBeInTransit(client, request)) {
+            return;
+        }
+        longPolls.remove(client);
+        if (request.getIsLongPoll()) {
+            serveRequest(client, request);
+        } else {
+            fallbackBarrier.get().thenRun(() -> serveRequest(client, request));
+        }
+    }
+
+    /** A store repeats its request long before a slow link has delivered the answer. */
+    private boolean mayAnswerBeInTransit(NodeId client, PageRequest request) {
+        Answer answer = lastAnswerByStoreNode.get(client);
+        return answer != null
+                && answer.request().equals(request)
+                && context.loop().getMonotonicTimeMs() < answer.latestArrivalTimeMs();
+    }
+
+    private void serveRequest(NodeId client, PageRequest request) {
+        if (client.role() == context.id().role()) {
+            sendPages(client, request);
+            return;
+        }
+        budget.runWhenAllowed(client, () -> {
+            int sizeBytes = sendPages(client, request);
+            budget.chargeBytes(sizeBytes);
+            long transitTimeMs = sizeBytes / SLOWEST_LINK_BYTES_PER_MS;
+            lastAnswerByStoreNode.put(client, new Answer(request, context.loop().getMonotonicTimeMs() + transitTimeMs));
+        });
+    }
+
+    /** Returns the size of the pages sent. Without any, a long poll waits for the next. */
+    private int sendPages(NodeId client, PageRequest request) {
+        AllowanceMessage.Builder message = AllowanceMessage.newBuilder();
+        int sizeBytes = 0;
+        for (PageRequest.ShardCursor requested : request.getCursorsList()) {
+            Cursor cursor = new Cursor(
+                    requested.getLedgerIndex(), requested.getAfterKey(), requested.getIsFull(), Long.MAX_VALUE);
+            List<ByteString> frames = shards.get(requested.getShard() - 1)
+                    .readNextFrames(
+                            cursor, MAX_RESPONSE_SIZE_BYTES - sizeBytes, request.getMaxPageVersion() >= Page.VERSION);
+            if (!frames.isEmpty()) {
+                message.getResponseBuilder()
+                        .addShardsBuilder()
+                        .setShard(requested.getShard())
+                        .addAllFrames(frames);
+                sizeBytes += frames.stream().mapToInt(ByteString::size).sum();
+            }
+        }
+        if (sizeBytes > 0) {
+            message.getResponseBuilder().setHasMore(sizeBytes >= MAX_RESPONSE_SIZE_BYTES);
+            context.network().send(client, Channel.ALLOWANCES, message.build().toByteString());
+        } else if (request.getIsLongPoll()) {
+            longPolls.put(client, request);
+        }
+        return sizeBytes;
+    }
+}
