@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -109,7 +110,7 @@ public final class ScriptedStore {
             }
             for (Directive directive : reply.getDirectivesList()) {
                 if (appliesDirectives && reply.getEpoch() == epoch && directive.getNumber() == appliedDirective + 1) {
-                    applyDirective(directive);
+                    applyDirective(CatalogSegments.expandDirective(directive, reply.getStore()));
                 }
             }
             if (appliedDirective > previouslyApplied && unmergedReport == null) {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.audit;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.AuditCut;
@@ -12,6 +11,7 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.discrepancy;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.ExcessReturn;
@@ -16,6 +15,7 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.OverloadedException;
+import com.valmere.escrow.runtime.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

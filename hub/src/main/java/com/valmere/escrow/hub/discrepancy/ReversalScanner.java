@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.discrepancy;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
@@ -18,6 +17,7 @@ import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.TaskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.feed;
 
 import com.google.protobuf.UnsafeByteOperations;
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.OperationScanner;
 import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.query.SkuCache;
@@ -17,6 +16,7 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.TaskQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;

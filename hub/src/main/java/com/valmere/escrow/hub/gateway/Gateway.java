@@ -5,6 +5,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.valmere.escrow.hub.wire.ReplyBatch;
+import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.RoutedReport;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.Report;
@@ -30,6 +31,7 @@ public final class Gateway {
     private final IntFunction<@Nullable NodeId> leaderOfShard;
     private final ReportBatcher reports;
     private final ReplyBatcher replies;
+    private final GatewaySegments segments;
     private final LongConsumer unroutableReportCounter;
     private final LongConsumer invalidReportCounter;
 
@@ -38,6 +40,7 @@ public final class Gateway {
         this.leaderOfShard = leaderOfShard;
         this.reports = new ReportBatcher(context);
         this.replies = new ReplyBatcher(context);
+        this.segments = new GatewaySegments(context.loop());
         this.unroutableReportCounter = createDropCounter(context, "no_leader");
         this.invalidReportCounter = createDropCounter(context, "invalid");
     }
@@ -91,6 +94,8 @@ public final class Gateway {
     }
 
     private void routeReplies(ByteString payload) throws InvalidProtocolBufferException {
-        ReplyBatch.parseFrom(payload).getRepliesList().forEach(replies::sendReply);
+        for (RoutedReply reply : ReplyBatch.parseFrom(payload).getRepliesList()) {
+            replies.sendReply(segments.resolveReferences(reply));
+        }
     }
 }

@@ -127,6 +127,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         if (restartPoint != null) {
             reply.setRestartPoint(restartPoint);
         }
+        if (session.hasStockRecords()) {
+            session.getDirectives().findPendingBlock().ifPresent(reply::setPendingBlock);
+        }
         int sizeBytes = 0;
         for (PendingDirective pending : session.getDirectives().getPending()) {
             if (!session.isLive() || sizeBytes >= maxDirectiveBytes) {
@@ -227,19 +230,10 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     private Directive fillDirective(PendingDirective pending, Session session) {
         Directive directive = pending.getDirective();
-        if (directive.hasFoundLimits()) {
-            int firstIndex = directive.getFoundLimits().getFirstIndex();
-            return directive.toBuilder()
-                    .setFoundLimits(shard.foundLimits.createPage(firstIndex, pending.getFoundLimitCount()))
-                    .build();
-        }
-        if (!directive.hasCatalogPage()) {
-            return directive;
-        }
-        int firstIndex = directive.getCatalogPage().getFirstIndex();
-        return directive.toBuilder()
-                .setCatalogPage(
-                        shard.catalog.createPage(firstIndex, firstIndex + pending.getCatalogPageSize(), session))
-                .build();
+        return switch (directive.getKindCase()) {
+            case FOUND_LIMITS -> shard.foundLimits.fillDirective(directive, pending.getFoundLimitCount());
+            case CATALOG_PAGE -> shard.catalog.fillDirective(directive, pending.getCatalogPageSize(), session);
+            default -> directive;
+        };
     }
 }

@@ -2,7 +2,6 @@ package com.valmere.escrow.hub.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.gateway.PeerBatcher;
 import com.valmere.escrow.hub.gateway.ReportBatcher;
 import com.valmere.escrow.hub.ledger.Ledger;
@@ -42,6 +41,7 @@ final class ReplySender {
     private final Ledger ledger;
     private final SessionMetrics metrics;
     private final PeerBatcher batcher;
+    private final SegmentReferences segments;
     private final int windowSizeBytes;
     private final ArrayDeque<StoreLink> pushQueue = new ArrayDeque<>();
     private AtomicLong unappliedSizeBytes = new AtomicLong();
@@ -53,6 +53,7 @@ final class ReplySender {
         this.ledger = ledger;
         this.metrics = metrics;
         this.batcher = new PeerBatcher(context, Channel.SHARD_REPLY);
+        this.segments = new SegmentReferences(context);
         this.windowSizeBytes = STORE_WINDOW_SIZE_BYTES / context.shardCount();
         this.budgetUpdatedAtMs = context.loop().getMonotonicTimeMs();
     }
@@ -108,6 +109,7 @@ final class ReplySender {
                 : context.timeouts().sessionTimeoutMs() / 2;
         if (link.window.getAcknowledgementWaitMs(nowMs) >= timeoutMs) {
             metrics.resendCounter.accept(1);
+            segments.forgetGateway(requireNonNull(link.getRoute()).gateway());
             link.window.rewind(nowMs);
             pushUpdate(link);
         } else if (isInTransit
@@ -206,25 +208,27 @@ final class ReplySender {
     }
 
     private void sendReply(StoreLink link, Route route, Reply.Builder reply, boolean isDeferrable) {
-        ByteString message = HubMessage.newBuilder().addReplies(reply).build().toByteString();
         if (reply.getDirectivesCount() > 0) {
+            int sizeBytes = reply.build().getSerializedSize();
             long lastDirective =
                     reply.getDirectives(reply.getDirectivesCount() - 1).getNumber();
             link.window.recordSend(
                     lastDirective,
-                    message.size(),
+                    sizeBytes,
                     reply.getBulkMarker(),
                     context.loop().getMonotonicTimeMs());
-            budgetBytes -= message.size();
-            metrics.directiveBytesCounter.accept(message.size());
+            budgetBytes -= sizeBytes;
+            metrics.directiveBytesCounter.accept(sizeBytes);
         }
         if (route.equals(link.getRoute())) {
             link.sentMode = reply.getMode();
         }
+        boolean hasSegments = segments.removeSentContents(route.gateway(), reply);
         RoutedReply.Builder routed = RoutedReply.newBuilder()
                 .setStore(link.store)
                 .setReplica(route.replica())
-                .setHubMessage(message)
+                .setHubMessage(HubMessage.newBuilder().addReplies(reply).build().toByteString())
+                .setHasSegments(hasSegments)
                 .setIsDeferrable(isDeferrable)
                 .setIsBulk(reply.getBulkMarker() != 0);
         batcher.send(

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -194,7 +195,7 @@ final class ModelStore {
         for (Directive directive : reply.getDirectivesList()) {
             if (directive.getNumber() == appliedDirective + 1) {
                 appliedDirective++;
-                applyDirective(directive);
+                applyDirective(CatalogSegments.expandDirective(directive, number));
             }
         }
         if (reply.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {

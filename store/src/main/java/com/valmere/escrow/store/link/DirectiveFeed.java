@@ -1,47 +1,68 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.wire.DirectiveBatch;
 import com.valmere.escrow.store.wire.StoreCommand;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Commits one shard's directives in order, a batch at a time. Whatever it drops, the shard sends again. */
 final class DirectiveFeed {
-    private static final int MAX_BATCH_SIZE_BYTES = 128 << 10;
+    private static final Logger LOGGER = LoggerFactory.getLogger(DirectiveFeed.class);
+
+    /** More than this is bulk work, which takes turns with that of the other shards. */
+    private static final int MAX_SMALL_SIZE_BYTES = 2 << 10;
+
+    /** About 1,500 keys, which delay a sale by less than a millisecond. */
+    private static final int BULK_BATCH_SIZE_BYTES = 6 << 10;
+
+    private static final int URGENT_BATCH_SIZE_BYTES = 128 << 10;
     private static final int MAX_QUEUE_SIZE_BYTES = 4 << 20;
 
+    /** The rest of the link to one shard. */
+    interface Listener {
+        /** Returns whether a sale waits for a directive, which may be the last in the queue. */
+        boolean hasWaitingSale();
+
+        /** Runs after each batch is submitted, so that its own commands share the batch's commit. */
+        void onBatchSubmitted(List<Directive> batch);
+
+        /** Runs after each batch is applied, and before the next one is submitted. */
+        void onBatchApplied(List<Directive> batch, Result.Applied result);
+    }
+
+    private final int store;
     private final int shard;
     private final Session session;
     private final Committer committer;
-    private final Consumer<List<Directive>> submissionListener;
-    private final BiConsumer<List<Directive>, Result.Applied> batchListener;
+    private final TaskQueue bulkBatches;
+    private final Listener listener;
     private final ArrayDeque<Directive> queue = new ArrayDeque<>();
+    private Directive pendingBlock = Directive.getDefaultInstance();
     private long queueSizeBytes;
     private long epoch;
     private long lastNumber;
+    private boolean isBlockDue;
     private boolean isCommitting;
 
-    /**
-     * @param submissionListener runs after each batch is submitted, so that its own commands share the batch's commit
-     * @param batchListener runs after each batch is applied, and before the next one is submitted
-     */
+    /** @param bulkBatches shared by the feeds of all shards */
     DirectiveFeed(
-            int shard,
-            Session session,
-            Committer committer,
-            Consumer<List<Directive>> submissionListener,
-            BiConsumer<List<Directive>, Result.Applied> batchListener) {
+            int store, int shard, Session session, Committer committer, TaskQueue bulkBatches, Listener listener) {
+        this.store = store;
         this.shard = shard;
         this.session = session;
         this.committer = committer;
-        this.submissionListener = submissionListener;
-        this.batchListener = batchListener;
+        this.bulkBatches = bulkBatches;
+        this.listener = listener;
     }
 
     static boolean lowersExclusiveParts(Directive directive) {
@@ -61,45 +82,71 @@ final class DirectiveFeed {
                 lastNumber++;
             }
         }
+        if (reply.getPendingBlock().getNumber() > Math.max(pendingBlock.getNumber(), session.getAppliedDirective())) {
+            pendingBlock = reply.getPendingBlock();
+            isBlockDue = true;
+        }
         commitNextBatch();
     }
 
     private void commitNextBatch() {
-        if (isCommitting || queue.isEmpty()) {
+        if (isCommitting || (queue.isEmpty() && !isBlockDue)) {
             return;
         }
-        DirectiveBatch batch = takeBatch();
         isCommitting = true;
-        committer.submitCommand(StoreCommand.newBuilder().setDirectives(batch)).whenComplete((result, _) -> {
-            isCommitting = false;
-            boolean isUnfenced = session.isLive() && session.getEpoch() == batch.getEpoch();
-            if (result instanceof Result.Applied applied && isUnfenced && !committer.isStopped()) {
-                batchListener.accept(batch.getDirectivesList(), applied);
-                commitNextBatch();
-            } else {
-                clearQueue();
-            }
-        });
-        if (isCommitting) {
-            submissionListener.accept(batch.getDirectivesList());
+        if (listener.hasWaitingSale()) {
+            commitBatch(URGENT_BATCH_SIZE_BYTES);
+        } else if (queueSizeBytes > MAX_SMALL_SIZE_BYTES || queue.stream().anyMatch(Directive::hasSegment)) {
+            bulkBatches.submit(() -> commitBatch(BULK_BATCH_SIZE_BYTES));
+        } else {
+            commitBatch(BULK_BATCH_SIZE_BYTES);
         }
     }
 
+    private CompletableFuture<?> commitBatch(int maxSizeBytes) {
+        DirectiveBatch batch = takeBatch(maxSizeBytes);
+        CompletableFuture<?> commit = committer
+                .submitCommand(StoreCommand.newBuilder().setDirectives(batch))
+                .whenComplete((result, _) -> {
+                    isCommitting = false;
+                    boolean isUnfenced = session.isLive() && session.getEpoch() == batch.getEpoch();
+                    if (result instanceof Result.Applied applied && isUnfenced && !committer.isStopped()) {
+                        listener.onBatchApplied(batch.getDirectivesList(), applied);
+                        commitNextBatch();
+                    } else {
+                        clearQueue();
+                    }
+                });
+        if (!commit.isDone()) {
+            listener.onBatchSubmitted(batch.getDirectivesList());
+        }
+        return commit;
+    }
+
     /** Ends the batch where exclusive parts fall after a rise, so that the waiting sales are retried in between. */
-    private DirectiveBatch takeBatch() {
+    private DirectiveBatch takeBatch(int maxSizeBytes) {
         DirectiveBatch.Builder batch =
                 DirectiveBatch.newBuilder().setShard(shard).setEpoch(epoch);
+        if (pendingBlock.getNumber() > session.getAppliedDirective()) {
+            batch.setPendingBlock(pendingBlock);
+        }
+        isBlockDue = false;
         long sizeBytes = 0;
         boolean hasGrant = false;
-        while (!queue.isEmpty()
-                && sizeBytes < MAX_BATCH_SIZE_BYTES
-                && !(hasGrant && lowersExclusiveParts(queue.getFirst()))) {
-            Directive directive = queue.removeFirst();
-            batch.addDirectives(directive);
-            sizeBytes += directive.getSerializedSize();
-            hasGrant |= directive.hasGrant() || directive.hasPromotion();
+        try {
+            while (!queue.isEmpty()
+                    && sizeBytes < maxSizeBytes
+                    && !(hasGrant && lowersExclusiveParts(queue.getFirst()))) {
+                queueSizeBytes -= queue.getFirst().getSerializedSize();
+                Directive directive = CatalogSegments.expandDirective(queue.removeFirst(), store);
+                batch.addDirectives(directive);
+                sizeBytes += directive.getSerializedSize();
+                hasGrant |= directive.hasGrant() || directive.hasPromotion();
+            }
+        } catch (UncheckedIOException e) {
+            LOGGER.error("shard {} sent an unreadable catalog segment", shard, e);
+            clearQueue();
         }
-        queueSizeBytes -= sizeBytes;
         return batch.build();
     }
 
@@ -107,5 +154,7 @@ final class DirectiveFeed {
         queue.clear();
         queueSizeBytes = 0;
         lastNumber = session.getAppliedDirective();
+        pendingBlock = Directive.getDefaultInstance();
+        isBlockDue = false;
     }
 }

@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.Session;
@@ -38,7 +39,7 @@ public final class HubLink {
     private static final long NOT_STAGING = -1;
     private static final long NO_LATE_REPLY = Long.MAX_VALUE;
 
-    private final class ShardLink {
+    private final class ShardLink implements DirectiveFeed.Listener {
         final int shard;
         final Session session;
         final DirectiveFeed directives;
@@ -57,12 +58,24 @@ public final class HubLink {
         ShardLink(int shard) {
             this.shard = shard;
             this.session = state.getSession(shard);
-            this.directives = new DirectiveFeed(
-                    shard,
-                    session,
-                    committer,
-                    batch -> getBorrows().anticipateGrants(shard, batch),
-                    (batch, result) -> handleBatch(shard, batch, result));
+            this.directives = new DirectiveFeed(context.id().group(), shard, session, committer, bulkBatches, this);
+        }
+
+        @Override
+        public boolean hasWaitingSale() {
+            return getBorrows().hasBorrowInFlight(shard);
+        }
+
+        @Override
+        public void onBatchSubmitted(List<Directive> batch) {
+            getBorrows().anticipateGrants(shard, batch);
+        }
+
+        @Override
+        public void onBatchApplied(List<Directive> batch, Result.Applied result) {
+            getBorrows().handleDirectives(shard, batch);
+            result.decidedIntents().forEach(decisionListener);
+            reporter.acknowledgeDirectives(shard, batch);
         }
     }
 
@@ -77,6 +90,7 @@ public final class HubLink {
     private final BalanceReader balances;
     private final Consumer<LogRecord> decisionListener;
     private final Runnable leaseListener;
+    private final TaskQueue bulkBatches = new TaskQueue(1);
     private final List<ShardLink> links;
     private final EventLoop.Timer tickTimer;
     private long lastAnswerTimeMs;
@@ -375,11 +389,5 @@ public final class HubLink {
             // The end of recovery releases the queued supplier charges.
             case CONNECTED -> requestReport(Keys.getHomeShard(context.id().group(), links.size()));
         }
-    }
-
-    private void handleBatch(int shard, List<Directive> batch, Result.Applied result) {
-        reporter.getBorrows().handleDirectives(shard, batch);
-        result.decidedIntents().forEach(decisionListener);
-        reporter.acknowledgeDirectives(shard, batch);
     }
 }

@@ -39,7 +39,20 @@ final class Directives {
                 applyDirective(batch.getShard(), session, directive);
             }
         }
+        if (session.isLive() && session.getEpoch() == batch.getEpoch()) {
+            applyPendingBlock(batch.getShard(), session, batch.getPendingBlock());
+        }
         return new Result.Applied(decidedIntents);
+    }
+
+    /** A directive that unblocks one of these items for good has a higher number, and so is applied later. */
+    private void applyPendingBlock(int shard, Session session, Directive block) {
+        if (block.getNumber() > session.getAppliedDirective()) {
+            block.getBlock().getKeysList().stream()
+                    .filter(key -> Keys.getItemIndex(key, state.getShardCount())
+                            < state.getCatalog().getItemCount(shard))
+                    .forEach(key -> session.blockedKeys.add(key.longValue()));
+        }
     }
 
     /**

@@ -1,18 +1,26 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.valmere.escrow.hub.wire.ReplyBatch;
+import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,14 +47,7 @@ class SlowLinkTest extends ChainFixture {
     @ParameterizedTest
     @CsvSource({"3000, 20", "256, 20", "3000, 1400"})
     void theStoreKeepsItsEpochAndReceivesEachPageOnce(int rateKbit, int roundTripMs) {
-        LinkConditions slowLink =
-                LinkConditions.LOCAL.withRoundTripMs(roundTripMs).withBytesPerSecond(rateKbit * 125L);
-        simulator
-                .getNetwork()
-                .setConditions((sender, recipient) -> isStore(sender, 1) != isStore(recipient, 1)
-                        ? slowLink
-                        : SimulatedCluster.getDefaultConditions(sender, recipient));
-        simulator.runFor(5_000);
+        slowDownLink(rateKbit, roundTripMs);
 
         IntStream.range(0, BATCH_COUNT).forEach(this::importBatch);
         simulator.runFor(60_000);
@@ -72,6 +73,49 @@ class SlowLinkTest extends ChainFixture {
         assertCatalogArrivedInOneEpoch(1);
     }
 
+    @Test
+    void aSegmentThatTheGatewayMissedIsRepeatedInTheSameEpoch() {
+        Set<NodeId> failedGateways = new HashSet<>();
+        simulator
+                .getNetwork()
+                .addFilter((_, recipient, channel, payload) ->
+                        channel != Channel.SHARD_REPLY || !hasSegments(payload) || !failedGateways.add(recipient));
+        importBatch(0);
+        simulator.runFor(7_000);
+
+        assertThat(failedGateways).isNotEmpty();
+        assertCatalogArrivedInOneEpoch(1);
+    }
+
+    @Test
+    void aBlockOvertakesTheCatalog() {
+        slowDownLink(256, 20);
+        RandomGenerator random = simulator.createRandom();
+        List<?> rows = random.longs(20_000)
+                .mapToObj(seed ->
+                        Map.of("sku", new UUID(seed, seed * seed).toString(), "name", "", "unit", "each", "stock", 0))
+                .toList();
+        callHub("POST", "/v1/imports/products", Map.of("rows", rows));
+
+        callHub("PUT", "/v1/items/apple", Map.of("blocked", true));
+
+        assertThat(client.await(ApiClient.Request.ofGet(ApiClient.getStoreNodes(1), "/v1/blocked-items"))
+                        .required("skus"))
+                .hasSize(1);
+        assertThat(countItems()).isLessThan(rows.size());
+    }
+
+    private void slowDownLink(int rateKbit, int roundTripMs) {
+        LinkConditions slowLink =
+                LinkConditions.LOCAL.withRoundTripMs(roundTripMs).withBytesPerSecond(rateKbit * 125L);
+        simulator
+                .getNetwork()
+                .setConditions((sender, recipient) -> isStore(sender, 1) != isStore(recipient, 1)
+                        ? slowLink
+                        : SimulatedCluster.getDefaultConditions(sender, recipient));
+        simulator.runFor(5_000);
+    }
+
     private void importBatch(int batchIndex) {
         List<?> rows = IntStream.range(batchIndex * BATCH_SIZE, (batchIndex + 1) * BATCH_SIZE)
                 .mapToObj(index ->
@@ -82,13 +126,22 @@ class SlowLinkTest extends ChainFixture {
 
     private void assertCatalogArrivedInOneEpoch(int batchCount) {
         assertThat(replies.stream().map(Reply::getEpoch).distinct()).hasSize(1);
-        int itemCount = IntStream.rangeClosed(1, SHARD_COUNT)
+        assertThat(countItems())
+                .isEqualTo(batchCount * BATCH_SIZE + createLines(1).size());
+    }
+
+    private int countItems() {
+        return IntStream.rangeClosed(1, SHARD_COUNT)
                 .map(shard -> client.await(ApiClient.Request.ofGet(
                                 ApiClient.getStoreNodes(1), "/v1/catalog?after=1000000&shard=" + shard))
                         .required("item_count")
                         .asInt())
                 .sum();
-        assertThat(itemCount).isEqualTo(batchCount * BATCH_SIZE + createLines(1).size());
+    }
+
+    private static boolean hasSegments(ByteString payload) {
+        return assertDoesNotThrow(() -> ReplyBatch.parseFrom(payload)).getRepliesList().stream()
+                .anyMatch(RoutedReply::getHasSegments);
     }
 
     private static List<Reply> parseReplies(ByteString payload) {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.emulation;
 
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -194,9 +195,11 @@ final class EmulatedSession {
         for (Directive directive : reply.getDirectivesList()) {
             if (directive.getNumber() == appliedDirective + 1) {
                 appliedDirective++;
-                catalogSize += directive.getCatalogPage().getSkusCount();
+                Directive expanded =
+                        CatalogSegments.expandDirective(directive, context.id().group());
+                catalogSize += expanded.getCatalogPage().getSkusCount();
                 isDue = true;
-                directiveConsumer.accept(directive);
+                directiveConsumer.accept(expanded);
             }
         }
     }

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.query;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.query.OperationScanner.OperationPage;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
@@ -15,6 +14,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.json.OperationWriter;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.storage;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.block.BlockEncoder;
@@ -12,6 +11,7 @@ import com.valmere.escrow.protocol.wire.StorePositions;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;

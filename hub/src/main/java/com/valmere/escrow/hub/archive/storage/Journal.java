@@ -2,13 +2,13 @@ package com.valmere.escrow.hub.archive.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.storage;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.wire.OperationPositions;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
@@ -9,6 +8,7 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.runtime.UnreadableDataException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -1,7 +1,7 @@
 package com.valmere.escrow.hub.archive.storage;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.runtime.TaskQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.AbstractList;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.transfer;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Keys;
@@ -16,6 +15,7 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.TaskQueue;
 import com.valmere.escrow.runtime.UnavailableException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;

@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.archive.transfer;
 
-import com.valmere.escrow.hub.archive.TaskQueue;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions.Source;
 import com.valmere.escrow.protocol.block.Block;
@@ -10,6 +9,7 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
+import com.valmere.escrow.runtime.TaskQueue;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;

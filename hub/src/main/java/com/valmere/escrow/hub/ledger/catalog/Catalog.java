@@ -1,7 +1,9 @@
 package com.valmere.escrow.hub.ledger.catalog;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.allocation.AllocationPolicy;
 import com.valmere.escrow.hub.ledger.allocation.Grants;
+import com.valmere.escrow.hub.ledger.session.DirectiveQueue;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -11,7 +13,9 @@ import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.Unit;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.wire.CatalogSegment;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -19,7 +23,9 @@ import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The names of the shard's items and which are blocked, and how both reach the stores. Items are never removed. */
@@ -34,6 +40,7 @@ public final class Catalog {
     private final List<ItemLabel> labels = new ArrayList<>();
     private final Object2IntOpenHashMap<String> indexByCanonicalSku = new Object2IntOpenHashMap<>();
     private final LongSortedSet blockedKeys = new LongAVLTreeSet();
+    private final SegmentCache segments = new SegmentCache();
     private boolean hasEverBlocked;
 
     public Catalog(EscrowTable table, Sessions sessions, Grants grants, FoundLimitPublisher foundLimits) {
@@ -97,7 +104,11 @@ public final class Catalog {
 
     /** Sends a store that begins an epoch the items that it lacks, and the blocked items. */
     public void catchUp(Session session, int storeCatalogSize) {
-        session.getDirectives().addCatalogPages(storeCatalogSize, table.getItemCount());
+        // Stores with different catalog sizes share the segments of aligned pages.
+        int pageSize = session.hasStockRecords() ? DirectiveQueue.MAX_ENTRY_COUNT : 1;
+        int alignedIndex = Math.min(Math.ceilDiv(storeCatalogSize, pageSize) * pageSize, table.getItemCount());
+        session.getDirectives().addCatalogPages(storeCatalogSize, alignedIndex);
+        session.getDirectives().addCatalogPages(alignedIndex, table.getItemCount());
         if (hasEverBlocked) {
             sendBlockedItems(session);
         }
@@ -126,8 +137,32 @@ public final class Catalog {
         return page;
     }
 
+    /** Returns {@code directive} with its {@code itemCount} items. Only for a store of version 1 does that cost grow with them. */
+    public Directive fillDirective(Directive directive, int itemCount, Session session) {
+        int firstIndex = directive.getCatalogPage().getFirstIndex();
+        int endIndex = firstIndex + itemCount;
+        if (itemCount == 1 || !session.hasStockRecords()) {
+            return directive.toBuilder()
+                    .setCatalogPage(createPage(firstIndex, endIndex, session))
+                    .build();
+        }
+        BitSet withheldSlices = session.getSharedItems().get(firstIndex, endIndex);
+        withheldSlices.flip(0, itemCount);
+        CatalogSegment segment = segments.getOrEncode(firstIndex, endIndex, () -> encodeSegment(firstIndex, endIndex));
+        return directive.toBuilder()
+                .setSegment(segment.toBuilder().setWithheldSlices(ByteString.copyFrom(withheldSlices.toByteArray())))
+                .build();
+    }
+
+    private CatalogSegment encodeSegment(int firstIndex, int endIndex) {
+        return CatalogSegments.encodeItems(IntStream.range(firstIndex, endIndex)
+                .mapToObj(index -> table.getItem(index)
+                        .createCatalogEntry(labels.get(index).getSku()))
+                .toList());
+    }
+
     /** Returns a page with the initial shares that {@code session} received. */
-    public CatalogPage.Builder createPage(int firstIndex, int endIndex, Session session) {
+    private CatalogPage.Builder createPage(int firstIndex, int endIndex, Session session) {
         CatalogPage.Builder page = createPage(firstIndex, endIndex);
         for (int index = firstIndex; index < endIndex; index++) {
             page.addSlices(

@@ -6,10 +6,17 @@ import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import com.valmere.escrow.protocol.wire.FoundLimits;
+import com.valmere.escrow.protocol.block.CatalogSegments;
+import com.valmere.escrow.protocol.wire.Directive;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Tells the stores how much of each item they may book as found between two counts. */
-public record FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings settings) {
+public record FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings settings, SegmentCache segments) {
+    public FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings settings) {
+        this(table, sessions, settings, new SegmentCache());
+    }
+
     long getLimit(Item item) {
         if (item.isLaunch() || item.forbidsOversell() || settings.forbidsOversell()) {
             return 0;
@@ -28,6 +35,7 @@ public record FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings
 
     /** Sends every live store the limits of the items with indexes in {@code [firstIndex, endIndex)}. */
     public void publishRange(int firstIndex, int endIndex) {
+        segments.invalidateRange(firstIndex, endIndex);
         for (Session session : sessions.getAll()) {
             if (!session.hasStockRecords()) {
                 continue;
@@ -47,11 +55,18 @@ public record FoundLimitPublisher(EscrowTable table, Sessions sessions, Settings
         }
     }
 
-    public FoundLimits createPage(int firstIndex, int count) {
-        FoundLimits.Builder page = FoundLimits.newBuilder().setFirstIndex(firstIndex);
-        for (int index = firstIndex; index < firstIndex + count; index++) {
-            page.addLimits(getLimit(table.getItem(index)));
+    /** Returns {@code directive} with the current limits of its {@code itemCount} items. */
+    public Directive fillDirective(Directive directive, int itemCount) {
+        int firstIndex = directive.getFoundLimits().getFirstIndex();
+        int endIndex = firstIndex + itemCount;
+        LongStream limits = IntStream.range(firstIndex, endIndex).mapToLong(index -> getLimit(table.getItem(index)));
+        Directive.Builder filled = directive.toBuilder();
+        if (itemCount > 1) {
+            filled.setSegment(segments.getOrEncode(
+                    firstIndex, endIndex, () -> CatalogSegments.encodeFoundLimits(limits.toArray())));
+        } else {
+            limits.forEach(filled.getFoundLimitsBuilder()::addLimits);
         }
-        return page.build();
+        return filled.build();
     }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * true, only consecutive entries do.
  */
 public final class DirectiveQueue {
-    private static final int MAX_ENTRY_COUNT = 2_048;
+    public static final int MAX_ENTRY_COUNT = 2_048;
 
     /** The latest unacknowledged recall or demotion of a key. */
     public record Recall(long keptQuantity, long directiveNumber, long tick) {}
@@ -40,6 +41,7 @@ public final class DirectiveQueue {
     private final List<OpenDirective> openDirectives = new ArrayList<>();
     private final Long2ObjectOpenHashMap<Recall> recalls = new Long2ObjectOpenHashMap<>(0);
     private final Long2ObjectOpenHashMap<Recall> demotions = new Long2ObjectOpenHashMap<>(0);
+    private final PendingBlocks blocks = new PendingBlocks();
     private long appliedNumber;
 
     DirectiveQueue(LedgerClock clock, BooleanSupplier mustKeepOrder, Runnable onDirectiveAdded) {
@@ -67,6 +69,10 @@ public final class DirectiveQueue {
 
     public @Nullable Recall findDemotion(long key) {
         return demotions.get(key);
+    }
+
+    public Optional<Directive> findPendingBlock() {
+        return blocks.createDirective(getLastNumber());
     }
 
     public boolean hasRecallOrDemotion(long key) {
@@ -173,6 +179,7 @@ public final class DirectiveQueue {
             removeAcknowledged(recalls, directive.getRecall(), number);
             removeAcknowledged(demotions, directive.getDemotion(), number);
         }
+        blocks.removeThrough(number);
         return applied;
     }
 
@@ -181,6 +188,7 @@ public final class DirectiveQueue {
         closeDirectives();
         List<PendingDirective> cancelled = List.copyOf(pending);
         pending.clear();
+        blocks.removeThrough(Long.MAX_VALUE);
         recalls.clear();
         demotions.clear();
         return cancelled;
@@ -190,6 +198,7 @@ public final class DirectiveQueue {
         appliedNumber = restoredAppliedNumber;
         pending.addAll(directives);
         for (PendingDirective directive : directives) {
+            blocks.addDirective(directive.getDirective());
             restoreRecalls(recalls, directive.getDirective().getRecall(), directive);
             restoreRecalls(demotions, directive.getDirective().getDemotion(), directive);
         }
@@ -243,5 +252,6 @@ public final class DirectiveQueue {
                 .setLedgerIndex(clock.getLedgerIndex())
                 .setTick(clock.getTickCount())
                 .build());
+        blocks.addDirective(pending.getLast().getDirective());
     }
 }

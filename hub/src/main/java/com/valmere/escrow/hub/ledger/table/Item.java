@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.table;
 
+import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.replication.PagedLongs;
 
 /**
@@ -49,11 +50,15 @@ public final class Item extends Escrow {
     }
 
     public long getInitialShare(Holder holder) {
-        int firstStore = (int) (get(EXTRA_UNIT_STORES) >>> 32);
-        int lastStore = (int) get(EXTRA_UNIT_STORES);
-        // Unsigned differences make a range that wraps around the last store contiguous.
-        boolean hasExtraUnit = Integer.compareUnsigned(holder.getStore() - firstStore, lastStore - firstStore) <= 0;
-        return get(INITIAL_SHARE) + (hasExtraUnit ? 1 : 0);
+        long extraStores = get(EXTRA_UNIT_STORES);
+        return CatalogSegments.getInitialSlice(
+                get(INITIAL_SHARE), (int) (extraStores >>> 32), (int) extraStores, holder.getStore());
+    }
+
+    /** Returns the initial shares of all stores. They never change after the command that creates the item. */
+    public CatalogSegments.Entry createCatalogEntry(String sku) {
+        long extraStores = get(EXTRA_UNIT_STORES);
+        return new CatalogSegments.Entry(sku, get(INITIAL_SHARE), (int) (extraStores >>> 32), (int) extraStores);
     }
 
     /** Fixes the initial share of a new item. The caller adds the item to the shared items of those stores. */

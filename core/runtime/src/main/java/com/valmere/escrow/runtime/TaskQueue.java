@@ -1,6 +1,5 @@
-package com.valmere.escrow.hub.archive;
+package com.valmere.escrow.runtime;
 
-import com.valmere.escrow.runtime.OverloadedException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +33,7 @@ public final class TaskQueue {
     public <T> CompletableFuture<T> submitUnlessFull(int maxWaitingCount, Supplier<CompletableFuture<T>> task) {
         return waitingTasks.size() < maxWaitingCount
                 ? submit(task)
-                : CompletableFuture.failedFuture(
-                        new OverloadedException(maxWaitingCount + " archive tasks are waiting"));
+                : CompletableFuture.failedFuture(new OverloadedException(maxWaitingCount + " tasks are waiting"));
     }
 
     private void startWaitingTasks() {
