@@ -21,7 +21,7 @@ such tests in one run, and showed that the training depended on the timeout too.
 |---|---|
 | A longer timeout in the tests' chains | Not built. The fault tests share those chains, a shard denies a borrow after 12 ticks anyway, and the scenarios run on the defaults. |
 | Repeat a refused sale until it succeeds | Not built. It would hide a wrong refusal. |
-| Repeat it only if the refusal took the whole timeout | Built in `88d3eba`, and reverted. A review found that it would hide a waiting sale that its grant never wakes. |
+| Repeat it only if the refusal took the whole timeout | Built in `88d3eba`, and reverted. A model's review found that it would hide a waiting sale that its grant never wakes. |
 | Prefetch until the store holds the stock | The same: those sales then no longer borrow. |
 | **Keep the single attempt** | Chosen. These tests fail if a process stalls for over 1 s during a borrow. |
 

@@ -58,6 +58,6 @@ A lost directive is resent from the back of the shard's queue, and that wait cou
 queue can take longer than the session timeout, so one loss expired the session. Only the time in flight counts now. This was found
 by reading the code, as a suspect for the [full chain's slow import](full-chain.md#the-second-run); its effect there is not measured.
 
-That change had a defect, which a review found. If a store's probes of a new epoch arrived but its complete reports did not, nothing
+That change had a defect, which a model's review found. If a store's probes of a new epoch arrived but its complete reports did not, nothing
 was resent, the stall stood still, and the session stayed live for ever with its slices stranded. With no directive in flight, that had
 been possible before too. A live session now also expires after waiting a session timeout for its fence.

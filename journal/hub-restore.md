@@ -38,7 +38,7 @@ lost under every option. The command has run with one store on real processes an
 Only two hubs are backed up and trusted. The copies are made at different times, so with three, the two older ones could
 elect a leader in a term for which the newest holds other entries.
 
-The restore and node-replacement tests moved from a local cluster into `RunbookTest`. A review compared them with the
+The restore and node-replacement tests moved from a local cluster into `RunbookTest`. A model's review compared them with the
 earlier forms, by reading and without planted bugs: every assertion is kept, and the replaced nodes are now killed. The
 harness skipped a `systemctl` command that it did not know, so a changed runbook could have restarted nothing. It now fails.
 

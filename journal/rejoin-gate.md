@@ -54,7 +54,7 @@ history; only the constructed cases tell them apart.
 ## Review of the rollback test
 
 `detectsARollbackThatOnlyAPeerHasWitnessed` failed during the work on the commit path, and d1a82e9 changed it to roll back a
-follower instead of the leader. A reviewer who had not written it found the replacement **not as strict**: it is a different case, and
+follower instead of the leader. A model that had not written it reviewed it, and found the replacement **not as strict**: it is a different case, and
 the earlier form still passes. The test now runs both cases, with the third node stopped so that both others must sync.
 
 | Planted bug | Earlier form | Replacement | Both cases |

@@ -45,7 +45,7 @@ positions, so a consumer got 1,421 operations twice after a hub restore; they no
 
 ## What a salvage cannot examine
 
-A review found that the command called three kinds of store healthy: one of which no node answers, one with a damaged log
+A model's review found that the command called three kinds of store healthy: one of which no node answers, one with a damaged log
 on a running node, and one of which two hubs have different branches. It now names them and exits 1. The first two are no
 findings of the audit: its released contract is to pass and name a stopped store, and to pass once a damaged node has
 refilled. The hubs are compared by their last operations only. A digest of each history would be exact, but would decode

@@ -67,7 +67,7 @@ The second row met the 0.1% goal and still lost to the even split by five times.
   7 s for the answer. The first forward now times out after 1.5 s, and is repeated.
 - **Seed 1799389370000124, a fault that outlived its end.** An audit said that a hub did not answer, 14 s after the last fault.
   A link that had been throttled was still sending its queue at the low rate, and dropped new messages. The audit was right, so
-  it now waits for that queue. A first version delayed the checks of the balances too, which an independent review found less strict.
+  it now waits for that queue. A first version delayed the checks of the balances too, which a model's independent review found less strict.
 
 ## Stock records and standby parts
 

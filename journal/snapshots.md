@@ -48,7 +48,7 @@ log and fetches from either peer, with or without a leader. The damaged files ar
 
 ## Review of the install test
 
-`survivesAPowerLossAtEveryStepOfAnInstall` was changed after a failure, before its first commit, so a reviewer who had not written
+`survivesAPowerLossAtEveryStepOfAnInstall` was changed after a failure, before its first commit, so a reviewing model that had not written
 it judged it against its name. It was **too weak**. A sender keeps its log for 60 s after a transfer, so only 3 of its 51 iterations
 installed a snapshot; the others caught up from the log. It now waits for that timeout, asserts a transfer in every iteration,
 restarts the node without a peer that could hide damage, and interrupts each step twice. The install itself had no bug.
