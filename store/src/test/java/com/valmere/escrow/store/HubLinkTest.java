@@ -113,6 +113,18 @@ class HubLinkTest {
     }
 
     @Test
+    void receiptsRenewTheLeaseWhileReportsWaitAtTheShard() {
+        store.hubs.isQueueing = true;
+        store.sellItem("milk", 3);
+        store.simulator.runFor(10_000);
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("connected");
+
+        store.hubs.isQueueing = false;
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(3);
+        assertThat(shard.epoch).isOne();
+    }
+
+    @Test
     void anElectionDoesNotExtendTheLease() {
         store.cutLink();
         store.simulator.runFor(2_000);

@@ -28,6 +28,9 @@ final class ScriptedHubs {
 
     boolean isArchiving = true;
 
+    /** Whether reports get only a receipt, as when they wait behind bulk work. */
+    boolean isQueueing;
+
     /** The hub to which the store last announced its history. */
     int announcedHub;
 
@@ -93,8 +96,17 @@ final class ScriptedHubs {
                 lastGateway = gateway;
                 lastReporter = sender;
             }
-            HubMessage.Builder reply = HubMessage.newBuilder()
-                    .addReplies(shards.get(report.getShard() - 1).handleReport(report));
+            ScriptedShard shard = shards.get(report.getShard() - 1);
+            HubMessage.Builder reply = HubMessage.newBuilder();
+            if (isQueueing) {
+                reply.addReplies(shard.createReply())
+                        .getRepliesBuilder(0)
+                        .getReceiptBuilder()
+                        .setEpoch(report.getEpoch())
+                        .setSendTimeMs(report.getSendTimeMs());
+            } else {
+                reply.addReplies(shard.handleReport(report));
+            }
             gateway.network().send(sender, Channel.SESSION, reply.build().toByteString());
         }
     }

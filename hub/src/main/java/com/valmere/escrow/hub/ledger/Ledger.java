@@ -42,6 +42,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     private final RecordFile recordFile;
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
     private IntConsumer urgentDirectiveListener = _ -> {};
+    private Runnable commandStartListener = () -> {};
     private Shard shard;
 
     /** Creates an empty shard with sessions for stores 1 to {@code initialStoreCount}. */
@@ -55,6 +56,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     @Override
     public CommandResult apply(long index, ByteString bytes) {
+        commandStartListener.run();
         LedgerCommand command;
         try {
             command = LedgerCommand.parseFrom(bytes);
@@ -159,6 +161,10 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.rebuilds.getMinHistoryGenerations();
     }
 
+    public int getItemCount() {
+        return shard.table.getItemCount();
+    }
+
     public int[] getStores() {
         return shard.sessions.getAll().stream().mapToInt(Session::getStore).toArray();
     }
@@ -186,6 +192,11 @@ public final class Ledger implements StateMachine<CommandResult> {
     /** After each command, {@code listener} gets the stores to which it sent an answer to a borrow, or a recall for one. */
     public void setUrgentDirectiveListener(IntConsumer listener) {
         urgentDirectiveListener = listener;
+    }
+
+    /** Lets {@code listener} time the commands, for which this class has no clock. */
+    public void setCommandStartListener(Runnable listener) {
+        commandStartListener = listener;
     }
 
     public AllowanceView captureAllowances() {

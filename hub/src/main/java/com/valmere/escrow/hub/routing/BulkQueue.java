@@ -4,16 +4,26 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.runtime.OverloadedException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Bulk commands of one kind, of which a bounded cost is in the Raft log at a time. Confined to the event loop. */
 final class BulkQueue {
     /** Holds a full partial report from each of 300 stores. A key takes about 6 bytes. */
     private static final int MAX_QUEUED_COST = 10_000_000;
+
+    /** Enters a command into the Raft log. */
+    interface Log {
+        CompletableFuture<CommandResult> submitCommand(LedgerCommand command, DurationListener listener);
+    }
+
+    interface DurationListener {
+        DurationListener NONE = (_, _) -> {};
+
+        void recordDurations(long applyTimeMs, long commitTimeMs);
+    }
 
     private record Entry(
             LedgerCommand command,
@@ -23,12 +33,12 @@ final class BulkQueue {
             CompletableFuture<CommandResult> result) {}
 
     private final List<Entry> entries = new ArrayList<>();
-    private final int maxInFlightCost;
+    private final AdmissionWindow window;
     private int queuedCost;
     private int inFlightCost;
 
     BulkQueue(int maxInFlightCost) {
-        this.maxInFlightCost = maxInFlightCost;
+        this.window = new AdmissionWindow(maxInFlightCost);
     }
 
     boolean isEmpty() {
@@ -56,32 +66,35 @@ final class BulkQueue {
         return entry.result();
     }
 
-    /** Passes to {@code log} the commands that fit within the in-flight limit. */
-    void admitCommands(Function<LedgerCommand, CompletableFuture<CommandResult>> log) {
-        while (!entries.isEmpty()) {
-            int index = findNextIndex();
-            Entry entry = entries.get(index);
-            if (inFlightCost > 0 && inFlightCost + entry.cost() > maxInFlightCost) {
-                return;
-            }
-            entries.remove(index);
-            queuedCost -= entry.ownCost();
-            inFlightCost += entry.cost();
-            log.apply(entry.command()).whenComplete((result, failure) -> {
-                inFlightCost -= entry.cost();
-                if (failure == null) {
-                    entry.result().complete(result);
-                } else {
-                    entry.result().completeExceptionally(failure);
+    /** Passes to {@code log} the commands that fit within the window, by priority and then by age. */
+    void admitCommands(Log log) {
+        List<Entry> admitted = new ArrayList<>();
+        for (MergePriority priority : MergePriority.values()) {
+            for (Iterator<Entry> iterator = entries.iterator();
+                    iterator.hasNext() && inFlightCost < window.getCostLimit(); ) {
+                Entry entry = iterator.next();
+                if (entry.priority().get() == priority) {
+                    iterator.remove();
+                    admitted.add(entry);
+                    queuedCost -= entry.ownCost();
+                    inFlightCost += entry.cost();
                 }
-            });
+            }
         }
+        admitted.forEach(entry -> submitEntry(log, entry));
     }
 
-    /** Returns the oldest entry of the highest priority. */
-    private int findNextIndex() {
-        List<MergePriority> priorities =
-                entries.stream().map(entry -> entry.priority().get()).toList();
-        return priorities.indexOf(Collections.min(priorities));
+    private void submitEntry(Log log, Entry entry) {
+        log.submitCommand(
+                        entry.command(),
+                        (applyTimeMs, commitTimeMs) -> window.recordCommand(entry.cost(), applyTimeMs, commitTimeMs))
+                .whenComplete((result, failure) -> {
+                    inFlightCost -= entry.cost();
+                    if (failure == null) {
+                        entry.result().complete(result);
+                    } else {
+                        entry.result().completeExceptionally(failure);
+                    }
+                });
     }
 }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.routing;
 
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.Report;
 
 /** Estimates how long a command occupies its shard, in units of one merged key. */
@@ -14,7 +15,16 @@ public final class CommandCosts {
     /** A row of demand or stock is looked up by its sku, and may cause a grant. */
     private static final int STORE_ITEM_ROW_COST = 4;
 
+    /** A new epoch reviews the watched keys that its store holds. Thousands begin at once after a hub's outage. */
+    private static final int MIN_FENCE_COST = MAX_SMALL_COST + 1;
+
     private CommandCosts() {}
+
+    /** Returns the cost of beginning an epoch with {@code report}, or 0 if it begins none. A fence visits each item that the store lacks. */
+    public static int getFenceCost(Report report, SessionView session, int itemCount) {
+        boolean isFence = !report.getIsPartial() && report.getEpoch() > session.getEpoch();
+        return isFence ? MIN_FENCE_COST + Math.clamp((long) itemCount - report.getCatalogSize(), 0, itemCount) : 0;
+    }
 
     public static int getCost(Report report) {
         return report.getSums().getKeyCount() + report.getIntentsCount() + report.getSupplierChargesCount();

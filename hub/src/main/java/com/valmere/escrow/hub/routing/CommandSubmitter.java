@@ -40,11 +40,13 @@ public final class CommandSubmitter {
     private final BulkQueue importQueue = new BulkQueue(MAX_IN_FLIGHT_IMPORT_COST);
     private final List<BulkQueue> bulkQueues = List.of(mergingQueue, stagingQueue, importQueue);
     private boolean isNotificationScheduled;
+    private long applyStartTimeMs;
 
     public CommandSubmitter(NodeContext context, Replica<CommandResult> replica, Ledger ledger) {
         this.ledger = ledger;
         this.loop = context.loop();
         this.replica = replica;
+        ledger.setCommandStartListener(() -> applyStartTimeMs = loop.getMonotonicTimeMs());
         this.commitDurations = context.metrics()
                 .createDurationHistogram("escrow_hub_command_duration_seconds", "Time to commit a ledger command.");
         context.metrics()
@@ -70,7 +72,7 @@ public final class CommandSubmitter {
     public CompletableFuture<CommandResult> submit(
             LedgerCommand command, int stagedCost, Supplier<MergePriority> priority) {
         if (!CommandCosts.isBulk(CommandCosts.getCost(command) + stagedCost)) {
-            return submitToLog(command);
+            return submitToLog(command, BulkQueue.DurationListener.NONE);
         }
         CompletableFuture<CommandResult> result = selectQueue(command).addCommand(command, stagedCost, priority);
         result.whenComplete((_, _) -> loop.execute(this::admitBulkCommands));
@@ -80,7 +82,7 @@ public final class CommandSubmitter {
 
     /** Submits a small command for which no client waits. See {@link Replica#submitDeferrable}. */
     public CompletableFuture<CommandResult> submitDeferrable(LedgerCommand command) {
-        return submitToLog(command, replica::submitDeferrable);
+        return submitToLog(command, BulkQueue.DurationListener.NONE, replica::submitDeferrable);
     }
 
     public boolean hasBulkCommands() {
@@ -107,12 +109,14 @@ public final class CommandSubmitter {
         }
     }
 
-    private CompletableFuture<CommandResult> submitToLog(LedgerCommand command) {
-        return submitToLog(command, replica::submit);
+    private CompletableFuture<CommandResult> submitToLog(LedgerCommand command, BulkQueue.DurationListener listener) {
+        return submitToLog(command, listener, replica::submit);
     }
 
     private CompletableFuture<CommandResult> submitToLog(
-            LedgerCommand command, Function<ByteString, CompletableFuture<CommandResult>> log) {
+            LedgerCommand command,
+            BulkQueue.DurationListener listener,
+            Function<ByteString, CompletableFuture<CommandResult>> log) {
         long startMs = loop.getMonotonicTimeMs();
         // Concatenated messages decode as one, which adds these fields without copying the command.
         LedgerCommand suffix = LedgerCommand.newBuilder()
@@ -120,7 +124,9 @@ public final class CommandSubmitter {
                 .setTimeMs(loop.getWallTimeMs())
                 .build();
         return log.apply(command.toByteString().concat(suffix.toByteString())).thenApply(result -> {
-            commitDurations.accept((loop.getMonotonicTimeMs() - startMs) / 1_000.0);
+            long nowMs = loop.getMonotonicTimeMs();
+            commitDurations.accept((nowMs - startMs) / 1_000.0);
+            listener.recordDurations(nowMs - applyStartTimeMs, nowMs - startMs);
             scheduleNotification();
             return result;
         });

@@ -10,7 +10,9 @@ import com.valmere.escrow.hub.wire.ReplyBatch;
 import com.valmere.escrow.hub.wire.RoutedReply;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.HubMessage;
+import com.valmere.escrow.protocol.wire.Receipt;
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
@@ -81,6 +83,14 @@ final class ReplySender {
         if (!carriesDirectives && getSendableBytes(link, session) > 0) {
             pushUpdate(link);
         }
+    }
+
+    /** Renews the lease like {@link #answerReport}, for a report that the ledger has not seen. */
+    void sendReceipt(StoreLink link, ReceivedReport received) {
+        Report report = received.report();
+        Receipt.Builder receipt =
+                Receipt.newBuilder().setEpoch(report.getEpoch()).setSendTimeMs(report.getSendTimeMs());
+        sendReply(link, received.route(), createReply(link, 0).setReceipt(receipt), ReportBatcher.isRoutine(report));
     }
 
     /** Sends the session's new directives or its new mode, now or when it reaches the head of the queue. */

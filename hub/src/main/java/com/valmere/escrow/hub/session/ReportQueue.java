@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.routing.MergePriority;
 import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
@@ -21,8 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes each store's reports through the Raft log in arrival order, and has them answered. A store has at most one bulk
- * report in the {@link CommandSubmitter}, so its queue serves the stores round-robin. A dropped report is repeated by
- * its store. Confined to the node's event loop.
+ * report in the {@link CommandSubmitter}, so its queue serves the stores round-robin. Its later reports wait behind
+ * that one, and get a receipt that renews the lease. A dropped report is repeated by its store.
+ * Confined to the node's event loop.
  */
 final class ReportQueue {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReportQueue.class);
@@ -31,7 +33,7 @@ final class ReportQueue {
     private static final int MAX_WAITING_COST = 4_000_000;
     private static final int MAX_RENEWAL_COUNT = 100_000;
 
-    private record Renewal(StoreLink link, ReceivedReport received) {}
+    private record Renewal(StoreLink link, ReceivedReport received, boolean isWaiting) {}
 
     private final EventLoop loop;
     private final Ledger ledger;
@@ -65,6 +67,9 @@ final class ReportQueue {
         removeSupersededReports(link, received.report());
         int cost = CommandCosts.getCost(received.report());
         boolean mustWait = link.hasSubmittedBulkReport;
+        if (mustWait) {
+            addRenewal(new Renewal(link, received, true));
+        }
         if (link.submittedReportCount + link.waitingReports.size() >= MAX_REPORT_COUNT_PER_STORE
                 || (mustWait && cost > MAX_WAITING_COST - waitingCost)) {
             metrics.droppedReportCounter.accept(1);
@@ -103,20 +108,27 @@ final class ReportQueue {
             // The ledger can validate a report only after it has applied the store's earlier ones.
             if (link.submittedReportCount > 0 || ledger.changesState(received.report())) {
                 submitReport(link, received);
-            } else if (unconfirmedRenewals.size() < MAX_RENEWAL_COUNT) {
+            } else {
                 metrics.renewalCounter.accept(1);
-                unconfirmedRenewals.add(new Renewal(link, received));
-                confirmRenewals();
+                addRenewal(new Renewal(link, received, false));
             }
         }
     }
 
+    private void addRenewal(Renewal renewal) {
+        if (unconfirmedRenewals.size() < MAX_RENEWAL_COUNT) {
+            unconfirmedRenewals.add(renewal);
+            confirmRenewals();
+        }
+    }
+
     private void submitReport(StoreLink link, ReceivedReport received) {
-        int stagedCost = received.report().getIsPartial()
-                ? 0
-                : requireNonNull(ledger.getSession(link.store)).getStagedEntryCount();
-        boolean isBulk = CommandCosts.isBulk(CommandCosts.getCost(received.report()) + stagedCost);
-        boolean isLive = isBulk && link.acceptsDirectives(requireNonNull(ledger.getSession(link.store)));
+        SessionView session = requireNonNull(ledger.getSession(link.store));
+        int stagedCost = received.report().getIsPartial() ? 0 : session.getStagedEntryCount();
+        boolean hasBacklog = CommandCosts.isBulk(CommandCosts.getCost(received.report()) + stagedCost);
+        int fenceCost = CommandCosts.getFenceCost(received.report(), session, ledger.getItemCount());
+        boolean isBulk = hasBacklog || fenceCost > 0;
+        boolean isShort = !hasBacklog || link.acceptsDirectives(session);
         link.submittedReportCount++;
         link.hasSubmittedBulkReport = isBulk;
         Runnable releaseSlot = () -> {
@@ -131,7 +143,7 @@ final class ReportQueue {
         Futures.runAfter(
                 loop,
                 isBulk || isAwaited(link, received.report())
-                        ? submitter.submit(command, stagedCost, () -> getPriority(link, isLive))
+                        ? submitter.submit(command, stagedCost + fenceCost, () -> getPriority(link, isShort))
                         : submitter.submitDeferrable(command),
                 result -> {
                     if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
@@ -148,9 +160,9 @@ final class ReportQueue {
                 });
     }
 
-    private MergePriority getPriority(StoreLink link, boolean isLive) {
-        if (isLive) {
-            return MergePriority.LIVE_SESSION;
+    private MergePriority getPriority(StoreLink link, boolean isShort) {
+        if (isShort) {
+            return MergePriority.SHORT_REPORT;
         }
         return link.isBorrowing(loop.getMonotonicTimeMs()) ? MergePriority.WAITING_SALE : MergePriority.NORMAL;
     }
@@ -183,10 +195,18 @@ final class ReportQueue {
                 _ -> {
                     // A follower's barrier succeeds too, but the new leader has not heard from these stores.
                     if (replica.isLeader()) {
-                        renewals.forEach(renewal -> replySender.answerReport(renewal.link(), renewal.received()));
+                        renewals.forEach(this::renewLease);
                     }
                     confirmNextRenewals.run();
                 },
                 confirmNextRenewals);
+    }
+
+    private void renewLease(Renewal renewal) {
+        if (renewal.isWaiting()) {
+            replySender.sendReceipt(renewal.link(), renewal.received());
+        } else {
+            replySender.answerReport(renewal.link(), renewal.received());
+        }
     }
 }

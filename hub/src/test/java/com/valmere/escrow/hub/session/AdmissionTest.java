@@ -101,6 +101,34 @@ class AdmissionTest {
     }
 
     @Test
+    void fencesOfStoresThatLackTheCatalogQueueAndTheirLeasesAreRenewed() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 300);
+        List<ScriptedStore> stores = ScriptedStore.connectStores(hubs.simulator, 300);
+        stores.forEach(store -> store.appliesDirectives = false);
+        String rows = IntStream.range(0, 20_000)
+                .mapToObj("{'sku':'item-%d','name':'','unit':'each','stock':0}"::formatted)
+                .collect(Collectors.joining(","));
+        hubs.send("POST", "/v1/imports/products", "{'rows':[" + rows + "]}");
+        List<ScriptedStore.Session> sessions =
+                stores.stream().map(store -> store.getSession(1)).toList();
+        for (ScriptedStore.Session session : sessions) {
+            session.epoch++;
+            session.reportFields(_ -> {});
+        }
+        hubs.simulator.runFor(50);
+
+        ScriptedStore.Session last = sessions.getLast();
+        long sendTimeMs = hubs.simulator.getTimeMs();
+        last.reportFields(_ -> {});
+        hubs.simulator.runUntil(() -> last.replies.getLast().getReceipt().getSendTimeMs() == sendTimeMs, 1_000);
+
+        assertThat(last.replies.getLast().getReceipt().getEpoch()).isEqualTo(2);
+        assertThat(last.replies.getLast().getEpoch()).isOne();
+        hubs.simulator.runUntil(() ->
+                sessions.stream().allMatch(session -> session.replies.getLast().getEpoch() == 2));
+    }
+
+    @Test
     void largeReportOvertakesAnImport() {
         SimulatedHubs hubs = new SimulatedHubs(1, 1);
         ScriptedStore.Session session =

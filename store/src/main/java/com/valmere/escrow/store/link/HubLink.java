@@ -239,7 +239,7 @@ public final class HubLink {
         }
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
-        if (reply.hasRenewalTimeMs()) {
+        if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {
             lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
         }
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
@@ -249,6 +249,11 @@ public final class HubLink {
                 reconnectSession(link, reply, leaseExpiryTimeMs);
             }
             return;
+        }
+        if (reporter.getWindow(link.shard).hasValidReceipt(reply, link.session.getEpoch())) {
+            leases.extendLease(
+                    link.shard,
+                    reply.getReceipt().getSendTimeMs() + context.timeouts().leaseMs());
         }
         if (isAnswer && isFirstAnswer) {
             reporter.requestReport(link.shard);

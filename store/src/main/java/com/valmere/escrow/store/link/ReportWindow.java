@@ -144,6 +144,13 @@ public final class ReportWindow {
         return Acknowledgement.REWOUND;
     }
 
+    /** Returns whether {@code reply} has the receipt of an unanswered report of {@code epoch}, which renews the lease. */
+    public boolean hasValidReceipt(Reply reply, long epoch) {
+        return reply.hasReceipt()
+                && reply.getReceipt().getEpoch() == epoch
+                && isTracked(reply.getReceipt().getSendTimeMs());
+    }
+
     private boolean isTracked(long sendTimeMs) {
         for (SentReport report : unanswered) {
             if (report.sendTimeMs() == sendTimeMs) {

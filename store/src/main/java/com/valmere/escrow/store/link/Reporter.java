@@ -147,7 +147,9 @@ final class Reporter {
             stream.bulkMarker = reply.getBulkMarker();
         }
         Acknowledgement acknowledgement = stream.window.handleReply(reply);
-        if (acknowledgement != Acknowledgement.NONE && gateway.equals(gateways.getGateway())) {
+        boolean hasReceipt = stream.window.hasValidReceipt(
+                reply, state.getSession(stream.shard).getEpoch());
+        if ((acknowledgement != Acknowledgement.NONE || hasReceipt) && gateway.equals(gateways.getGateway())) {
             stream.silenceDeadlineMs =
                     context.loop().getMonotonicTimeMs() + context.timeouts().getSilenceTimeoutMs();
         }

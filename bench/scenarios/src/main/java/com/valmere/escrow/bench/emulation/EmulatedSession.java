@@ -168,6 +168,9 @@ final class EmulatedSession {
         if (acknowledgement != Acknowledgement.NONE && (!isLive() || reply.getEpoch() == epoch)) {
             renewalTimeMs = Math.max(renewalTimeMs, reply.getRenewalTimeMs());
         }
+        if (isLive() && window.hasValidReceipt(reply, epoch)) {
+            renewalTimeMs = Math.max(renewalTimeMs, reply.getReceipt().getSendTimeMs());
+        }
         if (!isLive() && acknowledgement != Acknowledgement.NONE) {
             reconnectSession(reply, position);
         } else if (isLive() && reply.getEpoch() == epoch) {
