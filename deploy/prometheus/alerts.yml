@@ -26,10 +26,11 @@ groups:
           summary: '{{ $labels.node }} restarted {{ $value }} times in 30 minutes.'
 
       - alert: EscrowHistoryForked
-        expr: escrow_raft_preserved_directories > 0
+        expr: escrow_raft_preserved_directories > 0 or escrow_store_preserved_logs > 0
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $labels.node }} preserves writes that its group has lost.'
+          summary: '{{ $labels.node }} preserves writes that its group may have lost.'
 
       - alert: EscrowClockWrong
         expr: >

@@ -355,8 +355,16 @@ paths:
                 required: [position, preserved_logs]
                 properties:
                   position: {type: integer, format: int64, description: The end of the log named `current`.}
-                  preserved_logs: {type: array, items: {type: string}, description: The names of the forked logs.}
-                  has_damaged_log: {type: boolean, description: The data directory has `raft-log-corrupt/`.}
+                  preserved_logs:
+                    type: array
+                    description: The logs that the node has left, and that may hold operations which its group lacks.
+                    items:
+                      type: object
+                      required: [name, cause, is_pending]
+                      properties:
+                        name: {type: string}
+                        cause: {type: string, enum: [fork, damage, truncation]}
+                        is_pending: {type: boolean, description: The node has yet to compare it with the group's log.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/logs/{name}:
     get:
@@ -378,6 +386,49 @@ paths:
                 properties:
                   log_id: {type: string, description: Names the log in a rebuild's `salvaged_logs`.}
                   page: {type: [string, 'null'], description: Opaque. Null after the end of the log.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/logs/{name}/doubts:
+    get:
+      tags: [store]
+      operationId: readLogDoubts
+      summary: Read the requests of which a log holds no outcome, and its damage
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - name: after
+          in: query
+          description: How many requests to skip.
+          schema: {type: integer, minimum: 0, default: 0}
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [requests, damaged_parts]
+                properties:
+                  requests: {type: array, items: {type: string}, description: Opaque. Empty after the last.}
+                  damaged_parts: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/logs/{name}/settled-requests:
+    post:
+      tags: [store]
+      operationId: findSettledRequests
+      summary: Select the requests in doubt of which a log holds an outcome or a void
+      description: Changes nothing.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/RequestKeys'}
+      responses:
+        '200':
+          description: The settled requests.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RequestKeys'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/log-summary:
     get:
@@ -1342,6 +1393,14 @@ paths:
                       properties:
                         till: {type: string}
                         sequence: {type: integer, format: int64}
+                  in_doubt_identities:
+                    type: array
+                    description: The salvaged requests of which no log holds the outcome.
+                    items:
+                      type: object
+                      properties:
+                        till: {type: string}
+                        sequence: {type: integer, format: int64}
                   complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:
@@ -1917,6 +1976,24 @@ components:
         code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
+    RequestKeys:
+      type: object
+      required: [requests]
+      properties:
+        requests:
+          type: array
+          items:
+            type: object
+            required: [identity, fingerprint, wall_time_ms]
+            properties:
+              identity:
+                type: object
+                required: [till, sequence]
+                properties:
+                  till: {type: string}
+                  sequence: {type: integer, format: int64}
+              fingerprint: {type: integer, format: int64}
+              wall_time_ms: {type: integer, format: int64}
     RecordedOperation:
       allOf: [$ref: '#/components/schemas/Receipt']
       description: A receipt with the fields of its request.

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
             "Recomputes every balance from the archived history, and compares it with each hub.",
             "With --dir, it also compares each store's slices and stock records with the hubs'.",
             "Exits 1 on a difference, or if a hub cannot be audited. The chain may keep selling; the slices of a store"
-                    + " that is selling, cut off or stopped are skipped, and the store is named."
+                    + " that is selling, cut off or stopped are skipped, and the store is named. The last line counts the store nodes that did not answer."
         },
         footer = {
             "  escrow audit --dir /tmp/chain",
@@ -46,6 +46,12 @@ final class AuditCommand extends BaseCommand {
                     "First attribute the differences to operations that a rebuilt store lost, if there is such a gap.")
     private boolean booksGaps;
 
+    @Option(
+            names = "--strict",
+            description =
+                    "With --dir: also exit 1 if a store node does not answer, because its log is then not examined.")
+    private boolean isStrict;
+
     @Option(names = "--json", description = "Print the whole report as a JSON object.")
     private boolean isJson;
 
@@ -58,7 +64,14 @@ final class AuditCommand extends BaseCommand {
             printReport(report);
         }
         switch (report.verdict()) {
-            case PASSED -> {}
+            case PASSED -> {
+                if (isStrict && !report.unexaminedNodes().isEmpty()) {
+                    throw new CommandException(
+                            "the audit could not examine "
+                                    + report.unexaminedNodes().size()
+                                    + " store nodes. Start them, or give their data directories to 'escrow store salvage --from'.");
+                }
+            }
             case DIFFERENT -> throw new CommandException("the audit found differences.");
             case INCOMPLETE ->
                 throw new CommandException(
@@ -68,6 +81,9 @@ final class AuditCommand extends BaseCommand {
     }
 
     private AuditReport runAudit() throws IOException {
+        if (isStrict && hubOptions.getDirectory() == null) {
+            throw new CommandException("--strict needs --dir, which has the addresses of the stores.");
+        }
         Duration timeout = Duration.ofSeconds(timeoutSeconds);
         HubClient hubs = hubOptions.createClient();
         if (booksGaps) {
@@ -99,11 +115,24 @@ final class AuditCommand extends BaseCommand {
             getOutput().printf("Compared the slices of %d stores.%n", report.comparedStoreCount());
         }
         printLines("Slices not compared", report.skippedStores());
+        if (hubOptions.getDirectory() == null) {
+            getOutput().println("No store's log was examined; that needs --dir.");
+        }
+        printLines("Logs not examined", report.unexaminedNodes());
         printLines("Not verified", report.unverified());
         printLines("Differences", report.differences());
         if (report.isPassed()) {
-            getOutput().println("Audit passed: no differences.");
+            getOutput()
+                    .println("Audit passed: no differences."
+                            + describeUnexaminedNodes(report.unexaminedNodes().size()));
         }
+    }
+
+    private static String describeUnexaminedNodes(int nodeCount) {
+        return nodeCount == 0
+                ? ""
+                : " NOT VERIFIED: " + nodeCount
+                        + " store nodes did not answer, and may hold operations that the hubs lack.";
     }
 
     private void printLines(String title, List<String> lines) {

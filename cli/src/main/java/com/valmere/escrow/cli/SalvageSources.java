@@ -35,7 +35,7 @@ final class SalvageSources {
     /** Reads the directories of {@code --from}. Unlike a local cluster's own, each must be readable. */
     void addNamedDirectories(StoppedDirectories stopped) throws IOException {
         for (Path dataDirectory : dataDirectories) {
-            stopped.addDirectory(dataDirectory);
+            stopped.addDirectory(dataDirectory, false);
         }
     }
 
@@ -61,7 +61,7 @@ final class SalvageSources {
                 String[] nameParts = entry.getFileName().toString().split(Pattern.quote(DISCARDED_INFIX), -1);
                 if (nodeNames.contains(nameParts[0]) && (areStopped || nameParts.length > 1) && hasFiles(entry)) {
                     try {
-                        stopped.addDirectory(entry);
+                        stopped.addDirectory(entry, true);
                     } catch (IOException e) {
                         output.println("Not salvaged, and not deleted: " + e.getMessage());
                     }

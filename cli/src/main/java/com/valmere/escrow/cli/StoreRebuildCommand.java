@@ -139,7 +139,7 @@ final class StoreRebuildCommand extends BaseCommand {
             PrintWriter output)
             throws IOException {
         try (StoppedDirectories stopped =
-                new StoppedDirectories(client.getDeployment().settings().shardCount(), output::println)) {
+                new StoppedDirectories(client.getDeployment().settings().shardCount())) {
             sources.addNamedDirectories(stopped);
             SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
             Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);

@@ -52,7 +52,7 @@ abstract class StoreRestartCommand extends BaseCommand {
     final void execute() throws IOException {
         try (DeploymentClient client = directory.openClient();
                 StoppedDirectories stopped =
-                        new StoppedDirectories(client.getDeployment().settings().shardCount(), getOutput()::println)) {
+                        new StoppedDirectories(client.getDeployment().settings().shardCount())) {
             Collection<Integer> openStores = client.getDeployment().getStores();
             Set<Integer> stores = new TreeSet<>(selection == null ? openStores : selection.stores());
             if (!openStores.containsAll(stores)) {
@@ -75,6 +75,10 @@ abstract class StoreRestartCommand extends BaseCommand {
                 requireNoOmissions(diagnoses);
                 getOutput().println("Nothing to salvage.");
             } else if (isDryRun) {
+                stopped.getLogs()
+                        .forEach(log -> printList(
+                                "Damaged in " + log.name() + ":",
+                                log.log().readDoubts().damagedParts()));
                 requireNoOmissions(diagnoses);
             } else {
                 recoverCatalog(client, restartedStores);
@@ -125,6 +129,7 @@ abstract class StoreRestartCommand extends BaseCommand {
         List<Integer> unreachableStores = new ArrayList<>();
         for (Diagnosis diagnosis : diagnoses) {
             diagnosis.describeFindings().forEach(finding -> getOutput().println("Found: " + finding + "."));
+            diagnosis.describeSilentNodes().forEach(line -> getOutput().println("Not examined: " + line + "."));
             if (needsRestart(diagnosis) || namedStores.contains(diagnosis.store())) {
                 (diagnosis.hasQuorum() ? restartedStores : unreachableStores).add(diagnosis.store());
             }

@@ -29,6 +29,7 @@ import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.link.UplinkMonitor;
 import com.valmere.escrow.store.log.LogFiles;
+import com.valmere.escrow.store.salvage.LogReconciler;
 import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.state.Result;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** One of a store's three nodes: a replica of its state, the till API and, while it leads, the link to the hubs. */
 public final class StoreNode implements Node {
     private static final long PREPARATION_INTERVAL_MS = 1_000;
+    private static final long EVENT_FLUSH_INTERVAL_MS = 1_000;
 
     private final NodeContext context;
     private final StoreStateMachine stateMachine;
@@ -113,7 +115,10 @@ public final class StoreNode implements Node {
         node.linkResources.allowances().start(node.replica, gateways::getGateway);
         node.statistics.start();
         node.registerGauges();
+        new LogReconciler(context, node.replica, node.stateMachine, node.preservedLogs, node.api::dispatchAttempt)
+                .start();
         context.loop().scheduleRepeatedly(PREPARATION_INTERVAL_MS, node::prepareReconnection);
+        context.loop().scheduleRepeatedly(EVENT_FLUSH_INTERVAL_MS, node::flushEvents);
         node.replica.addLeadershipListener(node::handleLeadershipChange);
         node.stateMachine.setRestartListener(node::handleRestart);
         node.handleRestart();
@@ -202,6 +207,13 @@ public final class StoreNode implements Node {
             linkResources.summarizer().extendSummaries(state);
         } else {
             linkResources.summarizer().discardSummaries();
+        }
+    }
+
+    /** Without the snapshot, a salvage cannot recompute the outcomes that were still buffered. */
+    private void flushEvents() {
+        if (stateMachine.hasState()) {
+            getState().getLog().flushRecords();
         }
     }
 

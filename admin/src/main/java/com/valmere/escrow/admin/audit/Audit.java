@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
+import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
@@ -114,10 +115,14 @@ public final class Audit {
         if (slices != null) {
             differences.addAll(slices.compareStores(hubAudits));
         }
+        List<String> unexaminedNodes = new ArrayList<>();
         try {
             differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
             if (deployment != null) {
-                differences.addAll(SalvageChecks.checkStores(deployment, DEFAULT_TIMEOUT));
+                for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
+                    differences.addAll(SalvageChecks.describeFindings(diagnosis));
+                    diagnosis.silentNodes().forEach(node -> unexaminedNodes.add(node.toString()));
+                }
             }
         } catch (CommandException e) {
             unverified.add("the stores' logs: " + e.getMessage());
@@ -129,7 +134,8 @@ public final class Audit {
                 slices == null ? 0 : slices.getComparedStoreCount(),
                 differences.stream().distinct().toList(),
                 unverified,
-                slices == null ? List.of() : slices.describeSkippedNodes());
+                slices == null ? List.of() : slices.describeSkippedNodes(),
+                unexaminedNodes);
     }
 
     private static String describeDifference(HubAudit.Difference difference) {

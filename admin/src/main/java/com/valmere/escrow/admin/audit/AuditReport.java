@@ -12,6 +12,7 @@ import java.util.List;
  * @param differences every disagreement that was found
  * @param unverified what kept a hub's balances from being compared
  * @param skippedStores the stores and store nodes that were not compared, and why
+ * @param unexaminedNodes the store nodes whose logs could not be compared with the hubs, because they did not answer
  */
 public record AuditReport(
         Verdict verdict,
@@ -19,9 +20,10 @@ public record AuditReport(
         int comparedStoreCount,
         List<String> differences,
         List<String> unverified,
-        List<String> skippedStores) {
+        List<String> skippedStores,
+        List<String> unexaminedNodes) {
 
-    /** A store that is selling or cut off cannot be compared, and does not keep an audit from passing. */
+    /** A store that is selling, cut off or stopped cannot be compared, and does not keep an audit from passing. */
     public enum Verdict {
         @JsonProperty("passed")
         PASSED,

@@ -20,12 +20,13 @@ final class SalvageChecks {
     private SalvageChecks() {}
 
     /** Compares every store's logs with the hubs. It also sees a store that is cut off from them. */
-    static List<String> checkStores(DeploymentClient deployment, Duration timeout) {
+    static List<Diagnosis> diagnoseStores(DeploymentClient deployment, Duration timeout) {
         return new Salvage(new DeploymentAccess(deployment), timeout, _ -> {})
-                .diagnoseStores(deployment.getDeployment().getStores()).stream()
-                        .flatMap(Diagnosis::describeFindings)
-                        .map(finding -> finding + ADVICE)
-                        .toList();
+                .diagnoseStores(deployment.getDeployment().getStores());
+    }
+
+    static List<String> describeFindings(Diagnosis diagnosis) {
+        return diagnosis.describeFindings().map(finding -> finding + ADVICE).toList();
     }
 
     static List<String> describeForks(List<HubAudit> hubAudits) {

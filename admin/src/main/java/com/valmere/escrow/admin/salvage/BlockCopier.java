@@ -1,5 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
+import com.valmere.escrow.runtime.DiskFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -9,9 +10,7 @@ import java.nio.file.Path;
 
 /** Copies files from a failing disk. An unreadable block becomes zeros, which the file's own checksums then reject. */
 final class BlockCopier {
-    /** The page size: Linux fails a buffered read for a whole page. */
-    static final int MIN_BLOCK_SIZE_BYTES = 4 << 10;
-
+    static final int MIN_BLOCK_SIZE_BYTES = DiskFiles.PAGE_SIZE_BYTES;
     private static final int MAX_BLOCK_SIZE_BYTES = 256 << 10;
 
     /** Has the contract of {@link FileChannel#read(ByteBuffer, long)}. */

@@ -2,9 +2,9 @@ package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
-import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,43 +19,46 @@ import java.util.stream.Stream;
  *
  * @param findings each continues a sentence that starts with the store; empty if the store needs no salvage
  * @param omissions in the same form, the data that a salvage of the running nodes does not read, with the remedy
+ * @param silentNodes the nodes that do not answer, so that nothing is known of their logs
  */
-public record Diagnosis(int store, boolean hasQuorum, List<String> findings, List<String> omissions) {
+public record Diagnosis(
+        int store, boolean hasQuorum, List<String> findings, List<String> omissions, List<NodeId> silentNodes) {
     public static final String FORK_FINDING = "has different branches in the hubs' archives";
 
     /** The store is read between two reads of the hubs, so a difference in either direction is no race with its sales. */
     static Diagnosis diagnoseStore(SalvageClient client, int store) {
         Map<NodeId, SalvageEndpoints.NodeLogs> logsByNode = client.probeNodes(store);
+        List<NodeId> silentNodes = SalvageClient.listStoreNodes(store).stream()
+                .filter(node -> !logsByNode.containsKey(node))
+                .toList();
         if (logsByNode.isEmpty()) {
             return new Diagnosis(
                     store,
                     false,
                     List.of(),
-                    List.of("has no node that answers; start its nodes, or leave it out with --stores"));
+                    List.of("has no node that answers; start its nodes, or leave it out with --stores"),
+                    silentNodes);
         }
         List<String> omissions = new ArrayList<>();
-        logsByNode.forEach((node, logs) -> {
-            if (logs.hasDamagedLog()) {
-                omissions.add("has a damaged log at " + node
-                        + "; give a copy of that node's data directory to --from, and then delete its "
-                        + RaftLog.QUARANTINE_DIRECTORY + "/");
-            }
-        });
         SalvageStatus earlier = client.findStatus(store).orElse(null);
         if (earlier == null) {
             return new Diagnosis(
-                    store, true, List.of("is unknown to the hubs, whose backup precedes its opening"), omissions);
+                    store,
+                    true,
+                    List.of("is unknown to the hubs, whose backup precedes its opening"),
+                    omissions,
+                    silentNodes);
         }
         List<String> findings = new ArrayList<>();
         if (client.probeArchiveFork(store)) {
             findings.add(FORK_FINDING);
         }
-        logsByNode.forEach((node, logs) -> logs.preservedLogs()
-                .forEach(name -> findings.add("has forked, and " + node + " preserves the other branch as " + name)));
+        logsByNode.forEach(
+                (node, logs) -> logs.preservedLogs().forEach(log -> findings.add(describePreservedLog(node, log))));
         LogSummary summary = client.probeSummary(logsByNode.keySet(), earlier).orElse(null);
         if (summary == null) {
             findings.add("has no quorum, so " + logsByNode.keySet() + " may hold operations that no hub has");
-            return new Diagnosis(store, false, findings, omissions);
+            return new Diagnosis(store, false, findings, omissions, silentNodes);
         }
         describeLog(earlier, summary, client.getStatus(store)).ifPresent(findings::add);
         if (findings.isEmpty()
@@ -63,7 +66,7 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings, Lis
                 && client.probeHistoryLoss(store, summary.minArchivedPosition())) {
             findings.add("cannot upload its history, because the hubs have lost what precedes its log");
         }
-        return new Diagnosis(store, true, findings, omissions);
+        return new Diagnosis(store, true, findings, omissions, silentNodes);
     }
 
     public boolean needsSalvage() {
@@ -76,6 +79,19 @@ public record Diagnosis(int store, boolean hasQuorum, List<String> findings, Lis
 
     public Stream<String> describeOmissions() {
         return omissions.stream().map(omission -> "store " + store + " " + omission);
+    }
+
+    public Stream<String> describeSilentNodes() {
+        return silentNodes.stream().map(node -> node + " does not answer, and may hold operations that the hubs lack");
+    }
+
+    private static String describePreservedLog(NodeId node, PreservedLogs.Description log) {
+        return switch (log.cause()) {
+            case FORK -> "has forked, and " + node + " preserves the other branch as " + log.name();
+            case DAMAGE -> "may lack operations of the damaged log that " + node + " preserves as " + log.name();
+            case TRUNCATION ->
+                "lacks requests that may have been acknowledged, which " + node + " preserves as " + log.name();
+        };
     }
 
     /** Returns whether the store will upload the rest of its log by itself, so that its operations keep their positions. */

@@ -4,16 +4,16 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
-import com.valmere.escrow.store.salvage.SurvivingLog;
+import com.valmere.escrow.store.salvage.SalvageSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,10 +28,7 @@ import java.util.function.IntPredicate;
  * adopts a restart point, and a node deletes a preserved log, only if that restart point names the log as salvaged.
  */
 public final class Salvage {
-    /** Reads the first page of one log after a position. */
-    private interface PageReader {
-        SurvivingLog.Page readPage(long afterPosition, SalvageStatus status) throws IOException;
-    }
+    private record NamedLog(String name, SalvageSource source, boolean isDiscarded) {}
 
     private record SalvagedStore(int store, List<String> logIds) {}
 
@@ -41,6 +38,7 @@ public final class Salvage {
     private final SalvageClient client;
     private final Consumer<String> progressListener;
     private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
+    private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
 
     /** @param timeout how long one store may take for one step */
     public Salvage(NodeAccess access, Duration timeout, Consumer<String> progressListener) {
@@ -105,12 +103,20 @@ public final class Salvage {
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
     }
 
-    /** Throws {@link CommandException} if a stopped, preserved or diverged log had operations that pruned history may or may not have held. */
+    /**
+     * Throws {@link CommandException} if a log was damaged, or if a stopped, preserved or diverged one had operations that pruned
+     * history may or may not have held.
+     */
     public void requireVerifiedLogs() {
         if (!unverifiedLogs.isEmpty()) {
             throw new CommandException(
                     "the history is pruned past operations of " + String.join(", ", unverifiedLogs)
                             + ", so they were left out, although the hubs may never have had them. Preserved logs are kept. All other operations are merged.");
+        }
+        if (!damagedLogs.isEmpty()) {
+            throw new CommandException(
+                    "these logs are damaged: " + String.join(", ", damagedLogs)
+                            + ". All that is readable in them is merged. Give the stores' other disks to --from, or compare the history with the tills' receipts.");
         }
     }
 
@@ -162,52 +168,67 @@ public final class Salvage {
     private List<String> salvageRunningStore(int store, List<StoppedLog> stoppedLogs) {
         // The restart point of an interrupted salvage may restart the store after its fence.
         waitForStore(store, "stop recording", _ -> fenceStore(store) && client.tryCloseHistory(store));
-        Map<String, PageReader> readerByName = new LinkedHashMap<>();
-        readerByName.put(
+        List<NamedLog> logs = new ArrayList<>();
+        logs.add(new NamedLog(
                 CURRENT_LOG_NAME,
-                (after, status) -> client.readPage(
-                        SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG, after, status));
+                new RemoteLog(client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG),
+                false));
         client.probeNodes(store)
-                .forEach((node, logs) -> logs.preservedLogs()
-                        .forEach(name -> readerByName.put(
-                                "the log " + name + " of " + node,
-                                (after, status) -> client.readPage(List.of(node), name, after, status))));
-        readerByName.putAll(listStoppedLogs(store, stoppedLogs));
-        return salvageLogs(store, readerByName);
+                .forEach((node, nodeLogs) -> nodeLogs.preservedLogs()
+                        .forEach(log -> logs.add(new NamedLog(
+                                "the log " + log.name() + " of " + node,
+                                new RemoteLog(client, List.of(node), log.name()),
+                                false))));
+        logs.addAll(listStoppedLogs(store, stoppedLogs));
+        return salvageLogs(store, logs);
     }
 
-    private static Map<String, PageReader> listStoppedLogs(int store, List<StoppedLog> stoppedLogs) {
-        Map<String, PageReader> readerByName = new LinkedHashMap<>();
-        stoppedLogs.stream()
+    private static List<NamedLog> listStoppedLogs(int store, List<StoppedLog> stoppedLogs) {
+        return stoppedLogs.stream()
                 .filter(stopped -> stopped.log().getStore() == store)
-                .forEach(stopped -> readerByName.put(
-                        stopped.name(), (after, status) -> stopped.log().readPage(after, status.stampPositions())));
-        return readerByName;
+                .map(stopped -> new NamedLog(stopped.name(), stopped.log(), stopped.isDiscarded()))
+                .toList();
     }
 
     /** Returns the ids of the logs. A merge must have closed the history. The second one adds the salvaged operations. */
-    private List<String> salvageLogs(int store, Map<String, PageReader> readerByName) {
+    private List<String> salvageLogs(int store, List<NamedLog> logs) {
         SalvageStatus status = client.getStatus(store);
         List<String> logIds = new ArrayList<>();
-        readerByName.forEach((name, reader) -> {
-            try {
-                salvageLog(store, name, reader, status).ifPresent(logIds::add);
-            } catch (IOException e) {
-                throw new CommandException("cannot read " + name + ": " + e.getMessage(), e);
+        DoubtResolver resolver = new DoubtResolver(client, store);
+        try {
+            for (NamedLog log : logs) {
+                salvageLog(store, log.name(), log.source(), status).ifPresent(logIds::add);
+                resolver.addLog(log.source(), readDoubts(store, log));
             }
-        });
+            resolver.salvageRequests()
+                    .forEach(identity ->
+                            reportIdentity(store, "no log has the outcome, so counted as accepted:", identity));
+        } catch (IOException e) {
+            throw new CommandException("cannot read a log of store " + store + ": " + e.getMessage(), e);
+        }
         client.rebuildStore(store, SalvageClient.MERGE_QUERY);
         return logIds;
     }
 
+    private Doubts readDoubts(int store, NamedLog log) throws IOException {
+        Doubts doubts = log.source().readDoubts();
+        for (String part : doubts.damagedParts()) {
+            progressListener.accept("Store " + store + ": " + log.name() + " has a damaged " + part + ".");
+            if (!log.isDiscarded()) {
+                damagedLogs.add(log.name());
+            }
+        }
+        return doubts;
+    }
+
     /** Returns the id of the log, unless it must be kept. */
-    private Optional<String> salvageLog(int store, String name, PageReader reader, SalvageStatus status)
+    private Optional<String> salvageLog(int store, String name, SalvageSource log, SalvageStatus status)
             throws IOException {
         SalvagedPage total = SalvagedPage.NONE;
-        SurvivingLog.Page page = reader.readPage(0, status);
+        SalvageSource.Page page = log.readPage(0, status.stampPositions());
         while (page.page() != null) {
             total = total.addPage(client.salvagePage(store, page.page()));
-            page = reader.readPage(total.completeThrough(), status);
+            page = log.readPage(total.completeThrough(), status.stampPositions());
         }
         reportCount(store, total.salvagedCount(), "operations salvaged from " + name);
         reportCount(
@@ -224,12 +245,15 @@ public final class Salvage {
                 || (isCurrent && !client.getSummary(store, status).isDiverged())) {
             return Optional.of(page.logId());
         }
-        total.prunedIdentities()
-                .forEach(identity -> progressListener.accept("Store " + store + ": left out till " + identity.till()
-                        + ", sequence " + identity.sequence() + "."));
+        total.prunedIdentities().forEach(identity -> reportIdentity(store, "left out", identity));
         unverifiedLogs.add(isCurrent ? "the log of store " + store : name);
         // The store restarts only if the restart point lists its log as salvaged.
         return isCurrent ? Optional.of(page.logId()) : Optional.empty();
+    }
+
+    private void reportIdentity(int store, String result, Identity identity) {
+        progressListener.accept("Store " + store + ": " + result + " till " + identity.till() + ", sequence "
+                + identity.sequence() + ".");
     }
 
     private void reportCount(int store, long count, String subject) {

@@ -10,8 +10,8 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
-import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +38,7 @@ record SalvageClient(NodeAccess access, Duration timeout) {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RECONCILIATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
@@ -114,8 +115,22 @@ record SalvageClient(NodeAccess access, Duration timeout) {
         return callHubs("POST", getStorePath(store, "/salvage"), Map.of("page", page), SalvagedPage.class);
     }
 
-    /** Returns what each node of {@code store} holds, without the nodes that do not answer one request. */
+    /**
+     * Returns what each node of {@code store} holds, without the nodes that do not answer one request. It waits for a node that
+     * has just returned to delete its redundant logs.
+     */
     Map<NodeId, SalvageEndpoints.NodeLogs> probeNodes(int store) {
+        Map<NodeId, SalvageEndpoints.NodeLogs> logsByNode = new LinkedHashMap<>();
+        new SalvageClient(access, RECONCILIATION_TIMEOUT).waitUntil(() -> {
+            logsByNode.putAll(probeNodesOnce(store));
+            return logsByNode.values().stream()
+                    .flatMap(logs -> logs.preservedLogs().stream())
+                    .noneMatch(PreservedLogs.Description::isPending);
+        });
+        return logsByNode;
+    }
+
+    private Map<NodeId, SalvageEndpoints.NodeLogs> probeNodesOnce(int store) {
         Map<NodeId, SalvageEndpoints.NodeLogs> logsByNode = new LinkedHashMap<>();
         access.mapAll(
                         listStoreNodes(store),
@@ -136,19 +151,16 @@ record SalvageClient(NodeAccess access, Duration timeout) {
     }
 
     LogSummary getSummary(int store, SalvageStatus status) {
-        return parseBody(
-                sendUntilAnswered(listStoreNodes(store), "GET", getSummaryPath(status), null), LogSummary.class);
+        return callNodes(listStoreNodes(store), "GET", getSummaryPath(status), null, LogSummary.class);
     }
 
     boolean isConnected(int store) {
-        JsonNode status =
-                parseBody(sendUntilAnswered(listStoreNodes(store), "GET", "/v1/status", null), JsonNode.class);
+        JsonNode status = callNodes(listStoreNodes(store), "GET", "/v1/status", null, JsonNode.class);
         return status.required("mode").asString().equals(Mode.CONNECTED.getApiName());
     }
 
-    SurvivingLog.Page readPage(List<NodeId> nodes, String logName, long afterPosition, SalvageStatus status) {
-        String target = "/v1/logs/" + logName + "?after=" + afterPosition + "&" + formatStampPositions(status);
-        return parseBody(sendUntilAnswered(nodes, "GET", target, null), SurvivingLog.Page.class);
+    <T> T callNodes(List<NodeId> nodes, String method, String target, @Nullable Object body, Class<T> type) {
+        return parseBody(sendUntilAnswered(nodes, method, target, body), type);
     }
 
     /** Returns whether {@code condition} became true before the timeout. */
@@ -175,7 +187,7 @@ record SalvageClient(NodeAccess access, Duration timeout) {
     }
 
     private <T> T callHubs(String method, String target, @Nullable Object body, Class<T> type) {
-        return parseBody(sendUntilAnswered(listHubNodes(), method, target, body), type);
+        return callNodes(listHubNodes(), method, target, body, type);
     }
 
     private <T> Optional<T> probeNode(NodeId node, String target, Class<T> type) {
@@ -237,11 +249,10 @@ record SalvageClient(NodeAccess access, Duration timeout) {
     }
 
     private static String getSummaryPath(SalvageStatus status) {
-        return "/v1/log-summary?" + formatStampPositions(status);
+        return "/v1/log-summary?" + formatStampPositions(status.stampPositions());
     }
 
-    private static String formatStampPositions(SalvageStatus status) {
-        return "stamp_positions="
-                + status.stampPositions().stream().map(String::valueOf).collect(Collectors.joining(","));
+    static String formatStampPositions(List<Long> positions) {
+        return "stamp_positions=" + positions.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 }

@@ -51,7 +51,8 @@ class DeviceErrorTest {
         follower.start();
         group.awaitConvergence();
 
-        assertThat(follower.getDisk().listAllPaths()).anyMatch(path -> path.startsWith("raft-log-corrupt/"));
+        assertThat(follower.getDisk().listAllPaths())
+                .anyMatch(path -> path.matches("preserved/\\d+-damaged/raft-log-corrupt/.*"));
     }
 
     /** What a power loss drops is random, so the fault is repeated. */

@@ -2,12 +2,16 @@ package com.valmere.escrow.runtime;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Reads and replaces whole files. Blocking. */
 public final class DiskFiles {
     public interface ContentWriter {
         void writeContent(DiskFile file) throws IOException;
     }
+
+    /** Linux fails a buffered read for a whole page. */
+    public static final int PAGE_SIZE_BYTES = 4 << 10;
 
     private DiskFiles() {}
 
@@ -25,6 +29,21 @@ public final class DiskFiles {
 
     public static byte[] readAllBytes(DiskFile file) throws IOException {
         return readPrefix(file, Math.toIntExact(file.getSize()));
+    }
+
+    /** Returns at most {@code maxSizeBytes} from {@code offset} on. An unreadable page becomes zeros, which fail the content's checksums. */
+    public static byte[] readIntactBytes(DiskFile file, long offset, int maxSizeBytes) throws IOException {
+        byte[] bytes = new byte[(int) Math.min(file.getSize() - offset, maxSizeBytes)];
+        for (int start = 0; start < bytes.length; ) {
+            int end = (int) Math.min(bytes.length, start + PAGE_SIZE_BYTES - (offset + start) % PAGE_SIZE_BYTES);
+            try {
+                file.read(offset + start, ByteBuffer.wrap(bytes, start, end - start));
+            } catch (UnreadableDataException _) {
+                Arrays.fill(bytes, start, end, (byte) 0);
+            }
+            start = end;
+        }
+        return bytes;
     }
 
     /** Returns the first {@code maxSizeBytes} of {@code file}, or all of a shorter one. */

@@ -45,9 +45,9 @@ record DecodedPage(LogPage source, BlockHeader header, List<RecordedOperation> o
         return Problem.ofInvalidField("page", "must be the unchanged page of a store's GET /v1/logs/{name}");
     }
 
-    /** Returns false for a hub's branch, whose positions {@link ForkedRange} accounts for. */
+    /** Returns false for requests in doubt, and for a hub's branch, whose positions {@link ForkedRange} accounts for. */
     boolean isFromEventLog() {
-        return !source.getBlock().isEmpty();
+        return !source.getBlock().isEmpty() && !source.getIsInDoubt();
     }
 
     /** Returns the log's event at {@code position}, if it has one. */

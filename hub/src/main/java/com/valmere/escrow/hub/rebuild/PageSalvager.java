@@ -168,6 +168,11 @@ record PageSalvager(
                         missing.size(),
                         comparison.countReusedIdentities(),
                         comparison.getPrunedIdentities(),
+                        page.source().getIsInDoubt()
+                                ? missing.stream()
+                                        .map(recorded -> recorded.request().identity())
+                                        .toList()
+                                : List.of(),
                         findCompletePosition(page, allEvidence, history)));
     }
 

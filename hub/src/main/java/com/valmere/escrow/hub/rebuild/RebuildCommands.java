@@ -68,7 +68,7 @@ final class RebuildCommands {
                 .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
                 .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
         if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
-            fullRestartPoint.addAllVoidedIdentities(UnmatchedVoids.findVoidedIdentities(storage, extents));
+            UnmatchedVoids.addToRestartPoint(fullRestartPoint, storage, extents);
         }
         int store = shards.getFirst().getSession().getStore();
         HistoryDigest wholeRange = HistoryDigest.newBuilder()

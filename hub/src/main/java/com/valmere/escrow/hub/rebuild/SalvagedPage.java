@@ -10,14 +10,19 @@ import java.util.stream.Stream;
  * @param salvagedCount the operations that the history lacked, and now has
  * @param reusedIdentityCount those of them under whose identity the history has another request too
  * @param prunedIdentities the operations that were left out because pruned history may have held them
+ * @param inDoubtIdentities the salvaged operations of a page of requests in doubt
  * @param completeThrough the history has the log's operations from the page's start through this position
  */
 public record SalvagedPage(
-        long salvagedCount, long reusedIdentityCount, List<Identity> prunedIdentities, long completeThrough) {
-    public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), 0);
+        long salvagedCount,
+        long reusedIdentityCount,
+        List<Identity> prunedIdentities,
+        List<Identity> inDoubtIdentities,
+        long completeThrough) {
+    public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), List.of(), 0);
 
     SalvagedPage withCompleteThrough(long position) {
-        return new SalvagedPage(salvagedCount, reusedIdentityCount, prunedIdentities, position);
+        return new SalvagedPage(salvagedCount, reusedIdentityCount, prunedIdentities, inDoubtIdentities, position);
     }
 
     /** Returns the total of this page and a later one. */
@@ -26,6 +31,8 @@ public record SalvagedPage(
                 salvagedCount + later.salvagedCount,
                 reusedIdentityCount + later.reusedIdentityCount,
                 Stream.concat(prunedIdentities.stream(), later.prunedIdentities.stream())
+                        .toList(),
+                Stream.concat(inDoubtIdentities.stream(), later.inDoubtIdentities.stream())
                         .toList(),
                 later.completeThrough);
     }

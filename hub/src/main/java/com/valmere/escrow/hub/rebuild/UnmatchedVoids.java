@@ -5,43 +5,74 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
-import com.valmere.escrow.protocol.wire.TillRange;
-import com.valmere.escrow.protocol.wire.VoidedIdentity;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Finds the voids in a store's archived history whose sales may still arrive. Blocking. */
 final class UnmatchedVoids {
-    /** Block headers do not count these voids, so the search decodes all history in this window before the last operation. */
-    private static final long WINDOW_MS = Duration.ofDays(1).toMillis();
-
+    /** Exceeds the time for which the store itself would have retained a void. */
+    private static final long WINDOW_MS = Duration.ofDays(8).toMillis();
     /** Bounds the size of a restart point. */
-    private static final int MAX_IDENTITY_COUNT = 1_000;
+    private static final int MAX_LISTED_COUNT = 1_000;
 
     private UnmatchedVoids() {}
 
-    /** Returns the latest first. It omits a sequence up to its till's highest, which a restart point expires anyway. */
-    static List<VoidedIdentity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
-        List<BlockHeader> headers = storage.readHeaders(extents);
-        Map<String, Long> highestSequenceByTill = Block.listHighestSequences(headers).stream()
-                .collect(Collectors.toMap(TillRange::getTill, TillRange::getMaxSequence));
-        long lastTimeMs = headers.stream().mapToLong(BlockHeader::getLastTimeMs).reduce(0, Math::max);
-        List<VoidedIdentity> identities = new ArrayList<>();
-        new OperationScanner(storage).scanSince(extents, lastTimeMs - WINDOW_MS, recorded -> {
-            if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)
-                    && original.sequence() > highestSequenceByTill.getOrDefault(original.till(), -1L)) {
-                identities.add(VoidedIdentity.newBuilder()
-                        .setTill(original.till())
-                        .setSequence(original.sequence())
-                        .build());
+    /**
+     * Makes a store with {@code restartPoint} reject those sales. Beyond {@link #MAX_LISTED_COUNT}, it expires their tills' sequences
+     * through them instead. That also rejects the sequences in between, so it lists those that are furthest ahead.
+     */
+    static void addToRestartPoint(RestartPoint.Builder restartPoint, ArchiveStorage storage, List<Extent> extents)
+            throws IOException {
+        Map<String, Long> highestSequenceByTill = new TreeMap<>();
+        restartPoint
+                .getTillsList()
+                .forEach(range -> highestSequenceByTill.put(range.getTill(), range.getMaxSequence()));
+        ToLongFunction<Identity> skippedSequenceCount =
+                sale -> sale.sequence() - 1 - highestSequenceByTill.getOrDefault(sale.till(), -1L);
+        List<Identity> sales = findVoidedIdentities(storage, extents).stream()
+                .filter(sale -> skippedSequenceCount.applyAsLong(sale) >= 0)
+                .sorted(Comparator.comparingLong(skippedSequenceCount).reversed())
+                .toList();
+        sales.stream()
+                .limit(MAX_LISTED_COUNT)
+                .forEach(sale -> restartPoint
+                        .addVoidedIdentitiesBuilder()
+                        .setTill(sale.till())
+                        .setSequence(sale.sequence()));
+        sales.stream()
+                .skip(MAX_LISTED_COUNT)
+                .forEach(sale -> highestSequenceByTill.merge(sale.till(), sale.sequence(), Math::max));
+        restartPoint.clearTills();
+        highestSequenceByTill.forEach(
+                (till, sequence) -> restartPoint.addTillsBuilder().setTill(till).setMaxSequence(sequence));
+    }
+
+    private static Set<Identity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
+        // Not the highest time, which one operation with a wrong clock would determine for ever.
+        long lastTimeMs = storage.readHeaders(extents).stream()
+                .mapToLong(BlockHeader::getLastTimeMs)
+                .filter(timeMs -> timeMs != 0)
+                .reduce(0, (_, later) -> later);
+        Set<Identity> identities = new LinkedHashSet<>();
+        for (Extent extent : new OperationScanner(storage).listExtentsSince(extents, lastTimeMs - WINDOW_MS)) {
+            if (BlockDecoder.hasUnmatchedVoid(storage.readBlock(extent))) {
+                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
+                    if (recorded.request().operation() instanceof Operation.VoidSale(Identity original)) {
+                        identities.add(original);
+                    }
+                });
             }
-        });
-        return identities.reversed().stream().limit(MAX_IDENTITY_COUNT).toList();
+        }
+        return identities;
     }
 }

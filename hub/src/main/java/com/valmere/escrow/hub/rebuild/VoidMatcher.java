@@ -80,16 +80,17 @@ final class VoidMatcher {
         TillRequest request = missing.request();
         if (request.operation() instanceof Operation.VoidSale(Identity original)) {
             Operation.Sale sale = missing.voidedSale() == null ? archivedSales.get(original) : missing.voidedSale();
-            return Stream.of(createVoid(missing, request, undoneSales.contains(original) ? null : sale));
+            voidedSales.add(original);
+            return Stream.of(createVoid(missing, request, sale != null && undoneSales.add(original) ? sale : null));
         }
-        Identity identity = request.identity();
-        if (request.operation() instanceof Operation.Sale sale
-                && voidedSales.contains(identity)
-                && !undoneSales.contains(identity)) {
-            undoneSales.add(identity);
-            TillRequest voidRequest =
-                    new TillRequest(deriveVoidIdentity(identity), new Operation.VoidSale(identity), null, null);
-            return Stream.of(missing, createVoid(missing, voidRequest, sale));
+        if (request.operation() instanceof Operation.Sale sale) {
+            Identity identity = request.identity();
+            archivedSales.put(identity, sale);
+            if (voidedSales.contains(identity) && undoneSales.add(identity)) {
+                TillRequest voidRequest =
+                        new TillRequest(deriveVoidIdentity(identity), new Operation.VoidSale(identity), null, null);
+                return Stream.of(missing, createVoid(missing, voidRequest, sale));
+            }
         }
         return Stream.of(missing);
     }

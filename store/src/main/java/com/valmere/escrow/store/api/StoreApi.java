@@ -62,7 +62,6 @@ public final class StoreApi {
         this.stateMachine = stateMachine;
         this.context = context;
         this.dispatcher = new Dispatcher(context, replica, leases, endpoints);
-        new TruncatedRequests(context, replica, stateMachine, this::dispatchAttempt).start();
     }
 
     public void registerRoutes(Routes routes) {
@@ -89,7 +88,8 @@ public final class StoreApi {
         dispatcher.sendLeaseNotices();
     }
 
-    private CompletableFuture<HttpResponse> dispatchAttempt(Attempt attempt) {
+    /** Sends {@code attempt} to the leader, like the request of a till. */
+    public CompletableFuture<HttpResponse> dispatchAttempt(Attempt attempt) {
         OperationType type = RequestCodec.getType(attempt.getRequest());
         Endpoint endpoint = endpoints.stream()
                 .filter(candidate -> candidate.writeType() == type)

@@ -72,6 +72,8 @@ public record Responses(int store, Catalog catalog) {
                                 "store_superseded",
                                 "the hubs cannot continue this store's log; run 'escrow store salvage'")
                         .toResponse();
+            case SPECULATIVE_REFUSAL ->
+                new Problem(409, "conflict", "the store would refuse this request").toResponse();
             case QUEUE_FULL -> describeOverload("too many requests of this kind are waiting for the hub");
         };
     }

@@ -224,6 +224,11 @@ public final class EventLog {
         }
     }
 
+    /** Writes the buffered records to their file, without a sync. */
+    public void flushRecords() {
+        flushSegments();
+    }
+
     /** Abandons the log. Buffered records are not written, because a snapshot may have replaced the files. */
     public void closeLog() throws IOException {
         activeSegment.closeFile();

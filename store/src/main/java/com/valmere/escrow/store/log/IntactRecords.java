@@ -1,16 +1,12 @@
 package com.valmere.escrow.store.log;
 
-import static com.valmere.escrow.protocol.Checksums.computeChecksum;
-
 import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.runtime.DiskFile;
-import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.SegmentSummary;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds an event log from the records of damaged segment files that pass their checksums. Needs no snapshot. Blocking. */
 public final class IntactRecords {
@@ -18,42 +14,51 @@ public final class IntactRecords {
     private final List<SegmentSummary> segments = new ArrayList<>();
     private ActiveSegment activeSegment;
 
-    private IntactRecords(LogFiles target) {
+    private IntactRecords(LogFiles target, long startPosition) {
         this.target = target;
-        this.activeSegment = new ActiveSegment(target, 0);
+        this.activeSegment = new ActiveSegment(target, startPosition);
     }
 
-    /** Returns a reader of the copy in the empty {@code targetDirectory}. A segment ends before each missing position. */
-    public static LogReader copyRecords(Disk sourceDirectory, Disk targetDirectory) throws IOException {
-        IntactRecords copy = new IntactRecords(new LogFiles(targetDirectory, LogSettings.DEFAULT, _ -> {}));
-        for (String name : sourceDirectory.listFiles()) {
-            if (name.endsWith(LogFiles.LOG_SUFFIX)) {
-                try (DiskFile file = sourceDirectory.openFile(name)) {
-                    copy.scanSegment(DiskFiles.readAllBytes(file));
-                }
+    /**
+     * Copies each record that either directory holds to the empty {@code target}, and returns its reader. The log starts
+     * where the first file does, and a segment ends before each missing position.
+     */
+    public static LogReader mergeRecords(Disk firstDirectory, Disk secondDirectory, LogFiles target)
+            throws IOException {
+        List<String> names = Stream.concat(firstDirectory.listFiles().stream(), secondDirectory.listFiles().stream())
+                .filter(LogFiles::isLogName)
+                .distinct()
+                .sorted()
+                .toList();
+        IntactRecords merged =
+                new IntactRecords(target, names.isEmpty() ? 0 : LogFiles.parseStartPosition(names.getFirst()));
+        for (String name : names) {
+            try (RecordScanner first = new RecordScanner(firstDirectory, name);
+                    RecordScanner second = new RecordScanner(secondDirectory, name)) {
+                merged.mergeSegment(first, second);
             }
         }
-        copy.closeSegment();
-        return new LogReader(copy.target, copy.segments);
+        merged.closeSegment();
+        return new LogReader(target, merged.segments);
     }
 
-    private void scanSegment(byte[] content) throws IOException {
-        ByteBuffer bytes = ByteBuffer.wrap(content);
-        for (int offset = LogFiles.HEADER_SIZE_BYTES; offset + SegmentReader.FRAME_SIZE_BYTES < bytes.limit(); ) {
-            int length = bytes.getInt(offset);
-            int payloadStart = offset + SegmentReader.FRAME_SIZE_BYTES;
-            if (length > 0
-                    && length <= bytes.limit() - payloadStart
-                    && bytes.getInt(offset + Integer.BYTES) == computeChecksum(content, payloadStart, length)) {
-                appendRecord(LogRecord.parseFrom(bytes.slice(payloadStart, length)));
-                offset = payloadStart + length;
-            } else {
-                offset++;
+    private void mergeSegment(RecordScanner firstScanner, RecordScanner secondScanner) throws IOException {
+        LogRecord first = firstScanner.readNext();
+        for (LogRecord second = secondScanner.readNext(); second != null; second = secondScanner.readNext()) {
+            for (; first != null && first.getPosition() <= second.getPosition(); first = firstScanner.readNext()) {
+                appendIfNew(first);
             }
+            appendIfNew(second);
+        }
+        for (; first != null; first = firstScanner.readNext()) {
+            appendIfNew(first);
         }
     }
 
-    private void appendRecord(LogRecord record) throws IOException {
+    private void appendIfNew(LogRecord record) throws IOException {
+        if (record.getPosition() <= activeSegment.getEndPosition()) {
+            return;
+        }
         if (record.getPosition() != activeSegment.getEndPosition() + 1 || activeSegment.isFull()) {
             closeSegment();
             activeSegment = new ActiveSegment(target, record.getPosition() - 1);

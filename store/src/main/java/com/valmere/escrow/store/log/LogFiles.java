@@ -13,11 +13,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** The directory of the event log: file names, file headers and the handling of corruption. Thread-safe. */
 public final class LogFiles {
     static final int HEADER_SIZE_BYTES = 2 * Integer.BYTES;
-    static final String LOG_SUFFIX = ".log";
+    private static final String LOG_SUFFIX = ".log";
 
     private static final int MAGIC = 0x56455654;
     private static final int FORMAT_VERSION = 1;
@@ -36,6 +37,14 @@ public final class LogFiles {
 
     static String getLogName(long startPosition) {
         return formatPosition(startPosition) + LOG_SUFFIX;
+    }
+
+    static boolean isLogName(String name) {
+        return name.matches("\\d{" + NAME_DIGIT_COUNT + "}" + Pattern.quote(LOG_SUFFIX));
+    }
+
+    static long parseStartPosition(String logName) {
+        return Long.parseLong(logName, 0, NAME_DIGIT_COUNT, 10);
     }
 
     static String getIndexName(long startPosition) {

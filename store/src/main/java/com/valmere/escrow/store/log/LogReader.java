@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The event log as it was at one moment. Immutable, so a background thread may read it while records are appended. */
@@ -82,6 +83,13 @@ public final class LogReader {
                 + Integer.toHexString(readStamp(getEndPosition())
                         .map(EventStamp::getFingerprint)
                         .orElse(0));
+    }
+
+    public void forEachRecord(Consumer<LogRecord> visitor) throws IOException {
+        scanRecords(getStartPosition(), getEndPosition(), record -> {
+            visitor.accept(record);
+            return true;
+        });
     }
 
     /** Passes the records in {@code (afterPosition, lastPosition]} to {@code visitor}, until it returns false. */

@@ -1,20 +1,23 @@
 package com.valmere.escrow.store.salvage;
 
 import com.valmere.escrow.replication.Replica;
-import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
 
 /** Serves one node's event logs to a salvage. All of them only read, so a till token suffices. */
 public record SalvageEndpoints(
@@ -23,63 +26,83 @@ public record SalvageEndpoints(
     public static final String CURRENT_LOG = "current";
 
     /** What one node holds, with or without a quorum. */
-    public record NodeLogs(long position, List<String> preservedLogs, boolean hasDamagedLog) {}
+    public record NodeLogs(long position, List<PreservedLogs.Description> preservedLogs) {}
+
+    /** The body of the request and of the response of {@code settled-requests}. */
+    public record RequestKeys(List<RequestKey> requests) {}
+
+    private interface LogQuery {
+        Object readBody(SalvageSource log) throws IOException;
+    }
 
     public void registerRoutes(Routes routes) {
         routes.add("GET", "/v1/logs", Routes.Access.TILL, _ -> listLogs());
         routes.add("GET", "/v1/logs/{name}", Routes.Access.TILL, List.of("after", "stamp_positions"), this::readPage);
+        routes.add("GET", "/v1/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
+        routes.add("POST", "/v1/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
         routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
         routes.add(
                 "GET", "/v1/unmerged-operations", Routes.Access.TILL, List.of("after"), this::listUnmergedOperations);
     }
 
     private CompletableFuture<HttpResponse> listLogs() {
-        return preservedLogs
-                .listNames()
-                .thenCombine(
-                        context.loop().runInBackground(() -> context.disk().exists(RaftLog.QUARANTINE_DIRECTORY)),
-                        (names, hasDamagedLog) -> HttpResponse.ofJson(
-                                200, new NodeLogs(getState().getLog().getPosition(), names, hasDamagedLog)));
+        return CompletableFuture.completedFuture(
+                HttpResponse.ofJson(200, new NodeLogs(getState().getLog().getPosition(), preservedLogs.listLogs())));
     }
 
     private CompletableFuture<HttpResponse> readPage(HttpRequest request) {
         String name = request.getPathParameter("name");
         long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
         List<Long> stampPositions = parseStampPositions(request);
-        return openLog(name)
-                .thenCompose(log -> context.loop().runInBackground(() -> log.readPage(afterPosition, stampPositions)))
-                .thenApply(page -> HttpResponse.ofJson(
-                        200,
-                        name.equals(CURRENT_LOG)
-                                ? page
-                                : new SurvivingLog.Page(preservedLogs.getLogId(name), page.page())));
+        return readLog(request, log -> {
+            SalvageSource.Page page = log.readPage(afterPosition, stampPositions);
+            return name.equals(CURRENT_LOG) ? page : new SalvageSource.Page(preservedLogs.getLogId(name), page.page());
+        });
     }
 
-    private CompletableFuture<SurvivingLog> openLog(String name) {
+    private CompletableFuture<HttpResponse> readDoubts(HttpRequest request) {
+        int startIndex = (int) request.getIntegerParameter("after", 0, Integer.MAX_VALUE, 0);
+        return readLog(request, log -> log.readDoubts().encodePage(startIndex));
+    }
+
+    private CompletableFuture<HttpResponse> findSettledRequests(HttpRequest request) {
+        List<RequestKey> keys = parseRequestKeys(request.getBody());
+        return readLog(request, log -> new RequestKeys(log.findSettledRequests(keys)));
+    }
+
+    private CompletableFuture<HttpResponse> readLog(HttpRequest request, LogQuery query) {
+        return openLog(request.getPathParameter("name"))
+                .thenCompose(
+                        log -> context.loop().runInBackground(() -> HttpResponse.ofJson(200, query.readBody(log))));
+    }
+
+    private CompletableFuture<? extends SalvageSource> openLog(String name) {
         if (name.equals(CURRENT_LOG)) {
-            return awaitCurrentState()
-                    .thenApply(state -> new SurvivingLog(context.id().group(), state));
+            return openCurrentLog();
         }
-        return preservedLogs.listNames().thenCompose(names -> {
-            if (!names.contains(name)) {
-                throw new Problem(404, "not_found", "this node has no log " + name);
-            }
-            return preservedLogs.openLog(name);
-        });
+        return preservedLogs.openLog(preservedLogs.listLogs().stream()
+                .filter(log -> log.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> new Problem(404, "not_found", "this node has no log " + name)));
+    }
+
+    private CompletableFuture<SurvivingLog> openCurrentLog() {
+        return awaitCurrentState()
+                .thenApply(state -> new SurvivingLog(context.id().group(), state));
     }
 
     private CompletableFuture<HttpResponse> getSummary(HttpRequest request) {
         List<Long> stampPositions = parseStampPositions(request);
-        return openLog(CURRENT_LOG)
+        return openCurrentLog()
                 .thenCompose(log -> context.loop().runInBackground(() -> log.readStamps(stampPositions)))
                 .thenApply(stamps -> HttpResponse.ofJson(200, LogSummary.of(getState(), stamps)));
     }
 
     private CompletableFuture<HttpResponse> listUnmergedOperations(HttpRequest request) {
         long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
-        return preservedLogs
-                .listNames()
-                .thenCompose(names -> Futures.awaitAll(names.stream().map(preservedLogs::openLog)))
+        return Futures.awaitAll(preservedLogs.listLogs().stream()
+                        .filter(log -> log.cause() != PreservedLogs.Cause.TRUNCATION && !log.isPending())
+                        .map(log -> preservedLogs.openDirectory(log.name())))
                 .thenCombine(
                         awaitCurrentState(),
                         (preserved, state) ->
@@ -99,6 +122,19 @@ public record SalvageEndpoints(
             throw new UnavailableException("this node is restoring its state");
         }
         return stateMachine.getState();
+    }
+
+    private static List<RequestKey> parseRequestKeys(byte[] body) {
+        Problem problem = Problem.ofInvalidField(
+                "requests", "must be a list of objects with identity, fingerprint and wall_time_ms");
+        try {
+            return Optional.ofNullable(Json.MAPPER.readValue(body, RequestKeys.class))
+                    .map(RequestKeys::requests)
+                    .filter(keys -> keys.stream().allMatch(key -> key != null && key.identity() != null))
+                    .orElseThrow(() -> problem);
+        } catch (JacksonException _) {
+            throw problem;
+        }
     }
 
     private static List<Long> parseStampPositions(HttpRequest request) {

@@ -1,22 +1,17 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.LogPage;
-import com.valmere.escrow.replication.CorruptStateException;
-import com.valmere.escrow.replication.Replica;
-import com.valmere.escrow.replication.replica.StoppedReplica;
-import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.log.LogReader;
-import com.valmere.escrow.store.log.LogSettings;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.StoreState;
-import com.valmere.escrow.store.state.StoreStateMachine;
+import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.SegmentSummary;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -24,97 +19,90 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One event log as it was at one moment, in the form that a salvage needs. Blocking and thread-safe. */
-public final class SurvivingLog {
+public final class SurvivingLog implements SalvageSource {
     private static final int MAX_PAGE_EVENT_COUNT = 2_000;
     private static final int MAX_PAGE_SIZE_BYTES = 384 << 10;
-
-    /**
-     * A page as the API returns it.
-     *
-     * @param logId names the log in {@code RestartPoint.salvaged_log_ids}
-     * @param page a {@link LogPage} in Base64, or null after the log's end
-     */
-    public record Page(String logId, @Nullable String page) {}
 
     private final int store;
     private final LogReader reader;
     private final LongFunction<Optional<String>> skuOfKey;
     private final Divergence divergence;
     private final long confirmedPosition;
+    private final Doubts doubts;
 
     /** Call it on the thread that owns {@code state}. */
     SurvivingLog(int store, StoreState state) {
-        this(
-                store,
-                state.getLog().createSalvageReader(),
-                captureSkus(state),
-                state.getDivergence(),
-                Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition()));
+        this(store, state.getLog().createSalvageReader(), state, Doubts.NONE);
     }
 
-    private SurvivingLog(
-            int store,
-            LogReader reader,
-            LongFunction<Optional<String>> skuOfKey,
-            Divergence divergence,
-            long confirmedPosition) {
+    /** Without a {@code state}, the pages name no skus, so the hubs cannot verify their item keys. */
+    SurvivingLog(int store, LogReader reader, @Nullable StoreState state, Doubts doubts) {
         this.store = store;
         this.reader = reader;
-        this.skuOfKey = skuOfKey;
-        this.divergence = divergence;
-        this.confirmedPosition = confirmedPosition;
+        this.skuOfKey = state == null ? _ -> Optional.empty() : captureSkus(state);
+        this.divergence = state == null ? Divergence.getDefaultInstance() : state.getDivergence();
+        this.confirmedPosition = state == null
+                ? 0
+                : Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition());
+        this.doubts = doubts;
     }
 
-    /** Returns a log whose state is lost. Its pages name no skus, so the hubs cannot verify their item keys. */
-    static SurvivingLog ofEvents(int store, LogReader reader) {
-        return new SurvivingLog(store, reader, _ -> Optional.empty(), Divergence.getDefaultInstance(), 0);
+    private SurvivingLog(SurvivingLog original, Doubts doubts) {
+        this.store = original.store;
+        this.reader = original.reader;
+        this.skuOfKey = original.skuOfKey;
+        this.divergence = original.divergence;
+        this.confirmedPosition = original.confirmedPosition;
+        this.doubts = doubts;
     }
 
-    SurvivingLog withReader(LogReader newReader) {
-        return new SurvivingLog(store, newReader, skuOfKey, divergence, confirmedPosition);
-    }
-
-    /**
-     * Replays the data directory of a stopped node, or a preserved one. The result includes the entries that the node did
-     * not know to be committed, because they may have been acknowledged.
-     *
-     * @throws IOException also if the directory is damaged
-     */
-    public static SurvivingLog replayDirectory(Disk disk, int store, int shardCount, LogSettings settings)
-            throws IOException {
-        return replayDirectory(disk, List.of(), store, shardCount, settings);
-    }
-
-    /** Also replays the intact entries of the directory's {@code quarantinedLogs}. */
-    public static SurvivingLog replayDirectory(
-            Disk disk, List<Disk> quarantinedLogs, int store, int shardCount, LogSettings settings) throws IOException {
-        LogFiles files = new LogFiles(disk.openDirectory(Replica.STATE_DIRECTORY), settings, _ -> {});
-        StoreStateMachine stateMachine = new StoreStateMachine(store, shardCount, files);
-        try (StoppedReplica replica = new StoppedReplica(disk)) {
-            replica.replayLog(stateMachine);
-            replica.replayIntactEntries(stateMachine, quarantinedLogs);
-            return new SurvivingLog(store, stateMachine.getState());
-        } catch (CorruptStateException e) {
-            throw new IOException(e.getMessage(), e);
-        } finally {
-            if (stateMachine.hasState()) {
-                stateMachine.getState().getLog().closeLog();
-            }
-        }
+    /** Returns this log with more {@link Doubts#damagedParts}. */
+    public SurvivingLog withDamagedParts(List<String> parts) {
+        return new SurvivingLog(
+                this,
+                new Doubts(
+                        doubts.requests(),
+                        Stream.concat(doubts.damagedParts().stream(), parts.stream())
+                                .toList()));
     }
 
     public int getStore() {
         return store;
     }
 
-    /** Returns the first page after {@code afterPosition}, with the log's events at {@code stampPositions}. */
+    @Override
+    public Doubts readDoubts() {
+        return doubts;
+    }
+
+    @Override
+    public List<RequestKey> findSettledRequests(List<RequestKey> requests) throws IOException {
+        Map<Identity, List<RequestKey>> requestsByIdentity =
+                requests.stream().collect(Collectors.groupingBy(RequestKey::identity));
+        Set<RequestKey> settled = new LinkedHashSet<>();
+        reader.forEachRecord(record -> {
+            EncodedRequest request = record.getOutcome().getRequest();
+            Stream.of(RequestCodec.getIdentity(request), RequestCodec.getOriginalIdentity(request))
+                    .flatMap(identity -> requestsByIdentity.getOrDefault(identity, List.of()).stream())
+                    .filter(key -> key.isSettledBy(record.getOutcome()))
+                    .forEach(settled::add);
+        });
+        return List.copyOf(settled);
+    }
+
+    @Override
     public Page readPage(long afterPosition, List<Long> stampPositions) throws IOException {
         SegmentSummary segment = reader.findSegmentAfter(afterPosition).orElse(null);
         if (segment == null) {
@@ -169,8 +157,9 @@ public final class SurvivingLog {
         return confirmedPosition;
     }
 
+    /** Returns the key itself if the log has lost its catalog. */
     String getSku(long itemKey) {
-        return skuOfKey.apply(itemKey).orElseThrow();
+        return skuOfKey.apply(itemKey).orElseGet(() -> "#" + itemKey);
     }
 
     /** A store that has just restarted has its earlier records, but no catalog yet. */

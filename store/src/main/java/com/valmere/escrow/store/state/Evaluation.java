@@ -276,7 +276,7 @@ final class Evaluation {
     private Result refuseOperation(Refusal.Builder refusal) {
         Refusals.convertToRefusal(outcome, refusal);
         outcomeRecord.clearStandbyChanges();
-        return recordOutcome();
+        return attempt.getIsSpeculative() ? Result.Rejected.SPECULATIVE_REFUSAL : recordOutcome();
     }
 
     private Result.Recorded recordOutcome() {

@@ -21,6 +21,7 @@ public sealed interface Result {
         IDENTITY_EXPIRED,
         TOO_MANY_TILLS,
         QUEUE_FULL,
+        SPECULATIVE_REFUSAL,
         SUPERSEDED
     }
 

@@ -84,7 +84,20 @@ final class ConvergenceCheck {
 
     /** Returns what must still happen at the stores once they are merged. */
     List<String> listUnfinishedWork() {
-        return Stream.concat(listStaleAllowances().stream(), listUnbookedDeliveries().stream())
+        return Stream.of(listStaleAllowances(), listUnbookedDeliveries(), listPreservedLogs())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Faults within the promises must leave nothing that needs a salvage. */
+    private List<String> listPreservedLogs() {
+        return chain.listOpenStores().stream()
+                .flatMap(store -> ApiClient.getStoreNodes(store).stream())
+                .flatMap(node -> chain.client
+                        .await(Request.ofGet(List.of(node), "/v1/logs"))
+                        .required("preserved_logs")
+                        .valueStream()
+                        .map(log -> node + " preserves " + log))
                 .toList();
     }
 

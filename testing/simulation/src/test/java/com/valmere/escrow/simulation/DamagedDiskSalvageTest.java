@@ -1,21 +1,24 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DamagedDiskSalvageTest extends SalvageFixture {
     private static final int SALE_COUNT = 50;
 
-    private Path dataDirectory;
+    private static final NodeId SURVIVOR = STORE_NODES.getFirst();
+
+    @TempDir
+    private Path temporaryDirectory;
+
+    private SimulatedNetwork.Cut cut;
 
     @Override
     RaftSettings getStoreRaftSettings() {
@@ -34,79 +42,163 @@ class DamagedDiskSalvageTest extends SalvageFixture {
     }
 
     @BeforeEach
-    void exportLastDisk(@TempDir Path temporaryDirectory) throws IOException {
-        SimulatedNetwork.Cut cut = cutStore();
-        for (int i = 0; i < SALE_COUNT; i++) {
-            postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "reference", "<" + i + ">"));
-        }
+    void sellDuringCut() {
+        cut = cutStore();
         simulator.runFor(SETTLE_TIME_MS);
-        SimulatedDisk disk = simulator.getHost(STORE_NODES.getFirst()).getDisk().copy();
+        for (int i = 0; i < SALE_COUNT; i++) {
+            sellWithReference("<" + i + ">");
+        }
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snapshot/manifest", "snapshot/.*\\.zst", "raft-seal"})
+    void aDamagedSnapshotOrTrustRecordLosesNoSale(String pathPattern) throws IOException {
+        SimulatedDisk disk = copyDisk();
+        eraseFile(disk, pathPattern);
+
+        rebuildFromDisks(disk);
+
+        assertRecovered(SALE_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snapshot/manifest", "snapshot/.*\\.zst"})
+    void requestsThatOnlyTheRaftLogHoldsAreSalvagedWithoutTheSnapshot(String pathPattern) throws IOException {
+        SimulatedDisk disk = copyDiskWithoutEventsOf(() -> {
+            sellItems(1, 10);
+            sellItems(1, 100);
+            postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", lastSequence)));
+        });
+        eraseFile(disk, pathPattern);
+
+        rebuildFromDisks(disk);
+        salvage.restartStores(List.of(1), List.of(readLog("repeated", disk)));
+
+        assertRecovered(SALE_COUNT + 10);
+        assertThat(progressLines)
+                .filteredOn(line -> line.contains("counted as accepted"))
+                .hasSize(3);
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void aRefusalOnAnotherDiskSettlesARequestInDoubt() throws IOException {
+        SimulatedDisk disk = copyDiskWithoutEventsOf(() ->
+                assertThat(client.awaitAnswer(createSale(100_000)).status()).isEqualTo(409));
+        eraseFile(disk, "snapshot/manifest");
+
+        rebuildFromDisks(disk, copyDisk());
+
+        assertBalances(SALE_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedEventLogLosesOnlyTheDamagedEvent(boolean isQuarantined) throws IOException {
+        SimulatedDisk disk = copyDiskWithoutEventsOf(() -> sellItems(1, 10));
+        damageText(disk, Replica.STATE_DIRECTORY, "<3>");
+        if (isQuarantined) {
+            new SnapshotStore(disk).quarantineStateFiles();
+        }
+
+        rebuildFromDisks(disk);
+
+        assertBalances(SALE_COUNT - 1 + 10);
+        assertThat(progressLines).anyMatch(line -> line.endsWith(SURVIVOR + " has a damaged snapshot or event log."));
+    }
+
+    @Test
+    void aDamagedEventIsSalvagedFromItsEntry() throws IOException {
+        SimulatedDisk disk = copyDisk();
+        damageText(disk, Replica.STATE_DIRECTORY, "<" + (SALE_COUNT - 3) + ">");
+        eraseFile(disk, "snapshot/manifest");
+
+        rebuildFromDisks(disk);
+
+        assertRecovered(SALE_COUNT);
+    }
+
+    @Test
+    void aSaleThatDependsOnADamagedEntryIsSalvaged() throws IOException {
+        SimulatedDisk disk = copyDiskWithoutEventsOf(() -> {
+            postOperation(1, "/v1/deliveries", Map.of("lines", createLines(10_000), "reference", "<delivery>"));
+            sellItems(1, 10_000);
+        });
+        damageText(disk, RaftLog.DIRECTORY, "<delivery>");
+
+        rebuildFromDisks(disk);
+
+        assertBalances(SALE_COUNT + 10_000);
+        assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void intactFilesInQuarantineLoseNoSale() throws IOException {
+        SimulatedDisk disk = copyDisk();
+        new SnapshotStore(disk).quarantineStateFiles();
+
+        rebuildFromDisks(disk);
+
+        assertRecovered(SALE_COUNT);
+        salvage.requireVerifiedLogs();
+    }
+
+    private void sellWithReference(String reference) {
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "reference", reference));
+    }
+
+    private SimulatedDisk copyDisk() {
+        return simulator.getHost(SURVIVOR).getDisk().copy();
+    }
+
+    /** Returns the disk as after a power loss that drops the unsynced events of {@code requests}. */
+    private SimulatedDisk copyDiskWithoutEventsOf(Runnable requests) throws IOException {
+        SimulatedDisk earlier = copyDisk();
+        requests.run();
+        simulator.runFor(100);
+        SimulatedDisk disk = copyDisk();
+        assertThat(findPath(disk, "snapshot/.*\\.zst")).isIn(earlier.listAllPaths());
+        String path = findPath(disk, "state/.*\\.log");
+        try (DiskFile file = disk.openFile(path)) {
+            file.truncate(earlier.getSizeBytes(path));
+        }
+        return disk;
+    }
+
+    private static void eraseFile(SimulatedDisk disk, String pathPattern) throws IOException {
+        try (DiskFile file = disk.openFile(findPath(disk, pathPattern))) {
+            file.write(0, ByteBuffer.allocate((int) file.getSize()));
+        }
+    }
+
+    private static String findPath(SimulatedDisk disk, String pathPattern) {
+        return disk.listAllPaths().stream()
+                .filter(path -> path.matches(pathPattern))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void rebuildFromDisks(SimulatedDisk... disks) throws IOException {
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
-        dataDirectory = temporaryDirectory.resolve(STORE_NODES.getFirst().toString());
+        try (StoppedDirectories stopped = new StoppedDirectories(SHARD_COUNT)) {
+            for (SimulatedDisk disk : disks) {
+                stopped.addDirectory(exportDisk(disk), false);
+            }
+            rebuildStore(stopped.getLogs());
+        }
+    }
+
+    private Path exportDisk(SimulatedDisk disk) throws IOException {
+        Path dataDirectory =
+                Files.createTempDirectory(temporaryDirectory, "disk").resolve(SURVIVOR.toString());
         for (String path : disk.listAllPaths()) {
             try (DiskFile file = disk.openFile(path)) {
                 Files.createDirectories(dataDirectory.resolve(path).getParent());
                 Files.write(dataDirectory.resolve(path), DiskFiles.readAllBytes(file));
             }
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"snapshot/manifest", "snapshot/.*\\.zst", "raft-seal"})
-    void aDamagedSnapshotOrTrustRecordLosesNoSale(String pathPattern) throws IOException {
-        Path file = findFile(pathPattern);
-        Files.write(file, new byte[(int) Files.size(file)]);
-
-        rebuildFromDirectory();
-
-        assertRecovered(SALE_COUNT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aDamagedEventLogLosesOnlyTheDamagedEvent(boolean isQuarantined) throws IOException {
-        Path file = findFile("state/.*\\.log");
-        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        Files.writeString(file, content.replace("<3>", "\0\0\0"), StandardCharsets.ISO_8859_1);
-        if (isQuarantined) {
-            quarantineStateFiles();
-        }
-
-        rebuildFromDirectory();
-
-        assertBalances(SALE_COUNT - 1);
-        assertThat(progressLines).anyMatch(line -> line.startsWith(dataDirectory + " has a damaged"));
-    }
-
-    @Test
-    void intactFilesInQuarantineLoseNoSale() throws IOException {
-        quarantineStateFiles();
-
-        rebuildFromDirectory();
-
-        assertRecovered(SALE_COUNT);
-    }
-
-    private void quarantineStateFiles() throws IOException {
-        Files.move(
-                dataDirectory.resolve(Replica.STATE_DIRECTORY),
-                dataDirectory.resolve(SnapshotStore.QUARANTINE_DIRECTORY));
-    }
-
-    private Path findFile(String pathPattern) throws IOException {
-        try (Stream<Path> paths = Files.walk(dataDirectory)) {
-            return paths.filter(
-                            path -> dataDirectory.relativize(path).toString().matches(pathPattern))
-                    .findFirst()
-                    .orElseThrow();
-        }
-    }
-
-    private void rebuildFromDirectory() throws IOException {
-        try (StoppedDirectories stopped = new StoppedDirectories(SHARD_COUNT, progressLines::add)) {
-            stopped.addDirectory(dataDirectory);
-            rebuildStore(stopped.getLogs());
-        }
+        return dataDirectory;
     }
 }

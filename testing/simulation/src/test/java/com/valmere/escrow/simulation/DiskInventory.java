@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  */
 final class DiskInventory {
     private static final Pattern REFERENCE = Pattern.compile("<op ([^<>]+)>");
-    private static final Pattern RAFT_LOG_PATH = Pattern.compile("(.*/)?raft-log/\\d+\\.log");
+    private static final Pattern RAFT_LOG_PATH =
+            Pattern.compile("(.*/)?raft-(log|log-corrupt|truncated)/.*\\.(log|entries)");
     private static final Pattern EVENT_LOG_PATH = Pattern.compile("(.*/)?state/\\d+\\.log");
     private static final long READ_TIMEOUT_MS = 100;
 

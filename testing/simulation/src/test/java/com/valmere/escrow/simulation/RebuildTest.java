@@ -61,6 +61,42 @@ class RebuildTest extends SalvageFixture {
     }
 
     @Test
+    void aRebuiltStoreRemembersAVoidForSevenDays() throws IOException {
+        postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "late", "sequence", 1)));
+        for (int day = 0; day < 7; day++) {
+            simulator.runFor(COMPACTION_TIME_MS);
+            shiftWallClocks(cluster.getNodeIds(), 1);
+            sellItems(1, 1);
+        }
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertThat(sendLateSale(1)).isEqualTo(409);
+    }
+
+    @Test
+    void aRebuiltStoreRejectsMoreVoidedSalesThanItsSeedLists() throws IOException {
+        int voidCount = 1_010;
+        for (int sequence = 1; sequence <= voidCount; sequence++) {
+            postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "late", "sequence", sequence)));
+        }
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertThat(List.of(1, 10, 11, voidCount, voidCount + 1))
+                .map(this::sendLateSale)
+                .containsExactly(410, 410, 409, 409, 201);
+    }
+
+    private int sendLateSale(int sequence) {
+        Map<String, ?> body = Map.of("till", "late", "sequence", sequence, "lines", createLines(1));
+        return client.awaitAnswer(Request.ofWrite(STORE_NODES, "POST", "/v1/sales", body))
+                .status();
+    }
+
+    @Test
     void aRebuiltStoreDoesNotApplyAPrunedSaleAgain() throws IOException {
         Request sale = createWrite(1, "/v1/sales", Map.of("lines", createLines(5)));
         client.await(sale);

@@ -12,7 +12,7 @@ import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
-import com.valmere.escrow.store.salvage.SurvivingLog;
+import com.valmere.escrow.store.salvage.DirectoryReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,11 +142,13 @@ final class Repairs {
         for (Disk directory : directories) {
             logs.add(new StoppedLog(
                     "detached directory " + logs.size(),
-                    SurvivingLog.replayDirectory(
+                    DirectoryReader.readDirectory(
                             directory,
+                            new SimulatedDisk(0),
                             store,
                             chain.plan.shardCount(),
-                            chain.plan.storeSettings().log())));
+                            chain.plan.storeSettings().log()),
+                    false));
         }
         return logs;
     }

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.store.log.LogSettings;
-import com.valmere.escrow.store.salvage.SurvivingLog;
+import com.valmere.escrow.store.salvage.DirectoryReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,16 +51,42 @@ abstract class SalvageFixture extends ChainFixture {
     /** Returns the logs of the store's disks as they are now. */
     List<StoppedLog> copyLogs() {
         return STORE_NODES.stream()
-                .map(node -> {
-                    try {
-                        return new StoppedLog(
-                                node.toString(),
-                                SurvivingLog.replayDirectory(
-                                        simulator.getHost(node).getDisk().copy(), 1, SHARD_COUNT, LogSettings.DEFAULT));
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
+                .map(node -> readLog(
+                        node.toString(), simulator.getHost(node).getDisk().copy()))
+                .toList();
+    }
+
+    static StoppedLog readLog(String name, SimulatedDisk disk) {
+        try {
+            return new StoppedLog(
+                    name,
+                    DirectoryReader.readDirectory(disk, new SimulatedDisk(0), 1, SHARD_COUNT, LogSettings.DEFAULT),
+                    false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Flips a bit of {@code text} in each file of {@code directory} that contains it. */
+    static void damageText(SimulatedDisk disk, String directory, String text) throws IOException {
+        int damagedCount = 0;
+        for (String name : disk.openDirectory(directory).listFiles()) {
+            String path = directory + "/" + name;
+            try (DiskFile file = disk.openFile(path)) {
+                long offset = new String(DiskFiles.readAllBytes(file), StandardCharsets.ISO_8859_1).indexOf(text);
+                if (offset >= 0) {
+                    disk.flipBit(path, offset * Byte.SIZE);
+                    damagedCount++;
+                }
+            }
+        }
+        assertThat(damagedCount).as("files in %s with %s", directory, text).isPositive();
+    }
+
+    /** Returns the files that a node keeps besides its group's log. */
+    List<String> listPreservedFiles(NodeId node) {
+        return simulator.getHost(node).getDisk().listAllPaths().stream()
+                .filter(path -> path.matches("(preserved|salvage|raft-truncated|raft-log-corrupt)/.*"))
                 .toList();
     }
 

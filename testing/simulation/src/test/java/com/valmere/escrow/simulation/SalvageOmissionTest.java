@@ -4,28 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.Diagnosis;
-import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A salvage reports the data that it cannot compare with the history. */
 class SalvageOmissionTest extends SalvageFixture {
     @Test
-    void stoppedStoreAndDamagedLogAreReportedWithoutFailingTheAudit() throws IOException {
+    void nodesThatDoNotAnswerAreReportedAsNotExamined() {
         assertThat(listOmissions()).isEmpty();
-        NodeId node = STORE_NODES.getFirst();
-        simulator.getHost(node).crash();
-        RaftLog.quarantineFiles(simulator.getHost(node).getDisk(), 1);
-        cluster.startNode(node);
-        ApiClient.getStoreNodes(2).forEach(stopped -> simulator.getHost(stopped).crash());
+        List<NodeId> stoppedNodes = Stream.concat(
+                        Stream.of(STORE_NODES.getFirst()), ApiClient.getStoreNodes(2).stream())
+                .toList();
+        stoppedNodes.forEach(node -> simulator.getHost(node).crash());
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThat(listOmissions())
-                .satisfiesExactly(
-                        omission -> assertThat(omission).startsWith("store 1 has a damaged log at store-1-1"),
-                        omission -> assertThat(omission).startsWith("store 2 has no node that answers"));
+        assertThat(salvage.diagnoseStores(STORES))
+                .flatMap(Diagnosis::silentNodes)
+                .isEqualTo(stoppedNodes);
+        assertThat(listOmissions()).singleElement().asString().startsWith("store 2 has no node that answers");
         assertThat(listFindings()).isEmpty();
     }
 

@@ -10,20 +10,13 @@ import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
-import com.valmere.escrow.runtime.Disk;
-import com.valmere.escrow.runtime.DiskFile;
-import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
-import com.valmere.escrow.store.log.LogSettings;
-import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -219,7 +212,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
-    void aDamagedLogLosesOnlyTheDamagedEntry() throws IOException {
+    void aDamagedEntryIsSalvagedFromItsEvent() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         sellItems(1, 1);
         postOperation(1, "/v1/sales", Map.of("lines", createLines(10), "reference", "damaged"));
@@ -228,22 +221,11 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
         SimulatedDisk disk = simulator.getHost(STORE_NODES.getFirst()).getDisk().copy();
         STORE_NODES.forEach(this::destroyNode);
         cut.heal();
-        RaftLog.quarantineFiles(disk, 1);
-        Disk quarantined = disk.openDirectory(RaftLog.QUARANTINE_DIRECTORY).openDirectory("1");
-        for (String name : quarantined.listFiles()) {
-            try (DiskFile file = quarantined.openFile(name)) {
-                int offset = new String(DiskFiles.readAllBytes(file), StandardCharsets.ISO_8859_1).indexOf("damaged");
-                if (offset >= 0) {
-                    file.write(offset, ByteBuffer.allocate(1));
-                }
-            }
-        }
+        damageText(disk, RaftLog.DIRECTORY, "damaged");
 
-        rebuildStore(List.of(new StoppedLog(
-                "damaged",
-                SurvivingLog.replayDirectory(disk, List.of(quarantined), 1, SHARD_COUNT, LogSettings.DEFAULT))));
+        rebuildStore(List.of(readLog("damaged", disk)));
 
-        assertBalances(101);
+        assertRecovered(111);
     }
 
     @Test

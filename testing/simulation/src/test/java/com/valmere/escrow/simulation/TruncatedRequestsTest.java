@@ -2,7 +2,6 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.replication.log.TruncatedEntries;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -10,6 +9,7 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node returns with a sale in its Raft log that its group lacks, and whose commit it has not recorded. */
 class TruncatedRequestsTest extends SalvageFixture {
+    private static final long STOCK = 9_000;
+
     private SimulatedHost leader;
     private List<SimulatedHost> followers;
 
@@ -43,23 +45,91 @@ class TruncatedRequestsTest extends SalvageFixture {
     @ValueSource(booleans = {true, false})
     void aSaleSurvivesAPowerLossAtItsAcknowledgementAndARollbackOfThePeer(boolean isIntactLeader) {
         SimulatedHost intact = isIntactLeader ? leader : followers.getFirst();
-        SimulatedHost reverted = isIntactLeader ? followers.getFirst() : leader;
-        SimulatedHost lagging = followers.getLast();
-        SimulatedDisk machineSnapshot = reverted.getDisk().copyBlockDevice();
-        lagging.losePower();
-        assertThat(simulator.await(sendToLeader(createSale(1))).status()).isEqualTo(201);
-        intact.losePower();
-        reverted.losePower();
-        STORE_NODES.forEach(simulator.getNetwork()::resetConnections);
-        reverted.replaceDisk(machineSnapshot);
-        cluster.startNode(reverted.getId());
-        cluster.startNode(lagging.getId());
+        forkAtAcknowledgement(createSale(1), intact);
         sellItems(1, 10);
-
         cluster.startNode(intact.getId());
 
         assertRecovered(11);
-        assertThat(listTruncatedFiles(intact)).isEmpty();
+        assertThat(listPreservedFiles(intact.getId())).isEmpty();
+    }
+
+    @Test
+    void aSaleWhoseStockTheOtherBranchHasSoldFailsTheAuditUntilItIsSalvaged() {
+        forkAtAcknowledgement(createSale(1), leader);
+        sellItems(1, STOCK);
+        restartLeader();
+
+        salvageTruncatedRequest();
+
+        assertRecovered(STOCK + 1);
+        assertThat(callHub("GET", "/v1/items/apple", null).get("compensated").asLong())
+                .isOne();
+    }
+
+    @Test
+    void aCountIsSalvagedInTheOrderOfItsTime() {
+        forkDuringCut(createWrite(1, "/v1/counts", Map.of("lines", createLines(70))));
+        sellItems(1, 10);
+        restartLeader();
+
+        salvageTruncatedRequest();
+
+        assertRecovered(10);
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/items/apple"))
+                        .get("stock")
+                        .asLong())
+                .isEqualTo(60);
+    }
+
+    @Test
+    void aDeliveryOfAnUnknownSkuIsSalvagedAsPending() {
+        forkDuringCut(createWrite(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 8)))));
+        sellItems(1, 10);
+        restartLeader();
+
+        salvageTruncatedRequest();
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+
+        assertRecovered(10);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(8);
+    }
+
+    @Test
+    void aSaleOfAnEarlierGenerationIsSalvaged() {
+        forkAtAcknowledgement(createSale(1), leader);
+        sellItems(1, 10);
+        salvageStore();
+        restartLeader();
+
+        salvageTruncatedRequest();
+
+        assertRecovered(11);
+    }
+
+    @Test
+    void aSaleInTheTruncatedEntriesOfAStoppedNodeIsSalvaged() throws IOException {
+        forkAtAcknowledgement(createSale(1), leader);
+        sellItems(1, STOCK);
+        restartLeader();
+
+        rebuildStore(copyLogs());
+
+        assertRecovered(STOCK + 1);
+    }
+
+    @Test
+    void aRefusalThatTheTillGetsLaterEndsTheDoubt() {
+        Request sale = appendSaleWithoutCommit();
+        sellItems(1, STOCK);
+        restartLeader();
+        assertThat(listFindings()).hasSize(1);
+
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
+        simulator.runFor(UPLOAD_TIME_MS);
+
+        assertBalances(STOCK);
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
     }
 
     @Test
@@ -69,7 +139,7 @@ class TruncatedRequestsTest extends SalvageFixture {
         restartLeader();
 
         assertRecovered(1);
-        assertThat(listTruncatedFiles(leader)).isEmpty();
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
     }
 
     @ParameterizedTest
@@ -85,7 +155,39 @@ class TruncatedRequestsTest extends SalvageFixture {
 
         assertBalances(0);
         assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
-        assertThat(listTruncatedFiles(leader)).singleElement().asString().endsWith(".unapplied");
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
+    }
+
+    /** Leaves {@code request} only on the disk of the stopped node {@code intact}. */
+    private void forkAtAcknowledgement(Request request, SimulatedHost intact) {
+        SimulatedHost reverted = intact.equals(leader) ? followers.getFirst() : leader;
+        SimulatedHost lagging = followers.getLast();
+        SimulatedDisk machineSnapshot = reverted.getDisk().copyBlockDevice();
+        lagging.losePower();
+
+        assertThat(simulator.await(sendToLeader(request)).status()).isEqualTo(201);
+        intact.losePower();
+        reverted.losePower();
+        STORE_NODES.forEach(simulator.getNetwork()::resetConnections);
+        reverted.replaceDisk(machineSnapshot);
+        cluster.startNode(reverted.getId());
+        cluster.startNode(lagging.getId());
+    }
+
+    /** A connected store would report a count or a delivery at once, and the hubs would then detect the fork. */
+    private void forkDuringCut(Request request) {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        findLeader();
+        forkAtAcknowledgement(request, leader);
+        cut.heal();
+    }
+
+    private void salvageTruncatedRequest() {
+        assertThat(listFindings()).singleElement().asString().contains("may have been acknowledged");
+        salvageStore();
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
     }
 
     /** Stops the leader, and returns the till's retry. */
@@ -102,17 +204,11 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     private void restartLeader() {
         cluster.startNode(leader.getId());
-        simulator.runUntil(() -> !listTruncatedFiles(leader).isEmpty());
+        simulator.runUntil(() -> !listPreservedFiles(leader.getId()).isEmpty());
         simulator.runFor(SETTLE_TIME_MS);
     }
 
     private CompletableFuture<HttpResponse> sendToLeader(Request request) {
         return leader.sendPost(request.target(), Json.MAPPER.writeValueAsString(request.body()));
-    }
-
-    private static List<String> listTruncatedFiles(SimulatedHost host) {
-        return host.getDisk().listAllPaths().stream()
-                .filter(path -> path.startsWith(TruncatedEntries.DIRECTORY))
-                .toList();
     }
 }

@@ -85,6 +85,9 @@ class ArchiveTest {
                 .isEqualTo(1);
         List<NodeId> nodes = NodeId.ofStore(1, 1).getGroupMembers();
         chain.getCluster().killNodes(nodes);
+        assertThat(chain.runCommand("audit").requireSuccess())
+                .contains("Logs not examined", "NOT VERIFIED: 3 store nodes");
+        assertThat(chain.runCommand("audit", "--strict").exitCode()).isEqualTo(1);
         assertThat(chain.runCommand("store", "rebuild", "--store", 1).exitCode())
                 .isEqualTo(1);
         nodes.forEach(node -> TestChain.deleteDirectory(getDataDirectory(chain, node)));

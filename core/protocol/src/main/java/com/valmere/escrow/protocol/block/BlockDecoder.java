@@ -72,6 +72,20 @@ public final class BlockDecoder {
         timeMs = header.getFirstTimeMs();
     }
 
+    /** Returns whether {@code block} has a void that found no sale. It decompresses only the first column. */
+    public static boolean hasUnmatchedVoid(Block block) throws IOException {
+        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
+            ColumnReader flags = new ColumnReader(
+                    Column.FLAGS.name(), block.getBody().newCodedInput(), decompressor, MAX_PLANES_SIZE_BYTES);
+            for (int i = 0; i < Math.min(flags.getLength(), BlockEncoder.MAX_OPERATION_COUNT); i++) {
+                if ((flags.read() & (Flags.TYPE_MASK | Flags.HAS_ORIGINAL)) == Flags.VOID) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
     /** Returns the next operation, or null after the last. */
     public @Nullable RecordedOperation readNext() throws MalformedBlockException {
         while (readCount < header.getOperationCount() && position < lastPosition) {

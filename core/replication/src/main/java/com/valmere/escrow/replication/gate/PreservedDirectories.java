@@ -9,18 +9,23 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * The histories that a node has abandoned because they had forked from its group's. Each is laid out like a data
- * directory, so a {@code StoppedReplica} reads it. The replica never deletes one. Blocking and thread-safe.
+ * The histories that a node has abandoned because they had forked from its group's, or because their log was damaged. Each is
+ * laid out like a data directory. The replica never deletes one. Blocking and thread-safe.
  *
  * <p>An empty file beside each directory says whether it is pending or complete.
  */
 public final class PreservedDirectories {
     public static final String DIRECTORY = "preserved";
 
+    private static final String DAMAGED_SUFFIX = "-damaged";
     private static final String PENDING_SUFFIX = ".pending";
     private static final String COMPLETE_SUFFIX = ".complete";
     private static final List<String> SUBDIRECTORIES = List.of(
-            RaftLog.DIRECTORY, SnapshotStore.DIRECTORY, SnapshotStore.QUARANTINE_DIRECTORY, Replica.STATE_DIRECTORY);
+            RaftLog.DIRECTORY,
+            RaftLog.QUARANTINE_DIRECTORY,
+            SnapshotStore.DIRECTORY,
+            SnapshotStore.QUARANTINE_DIRECTORY,
+            Replica.STATE_DIRECTORY);
 
     private final Disk dataDirectory;
     private final Disk parent;
@@ -30,7 +35,7 @@ public final class PreservedDirectories {
         this.parent = dataDirectory.openDirectory(DIRECTORY);
     }
 
-    /** Returns the names of the complete directories. A name is the wall time of the move, in milliseconds. */
+    /** Returns the names of the complete directories. A name starts with the wall time of the move, in milliseconds. */
     public List<String> listNames() throws IOException {
         return listNamesWithSuffix(COMPLETE_SUFFIX);
     }
@@ -42,6 +47,10 @@ public final class PreservedDirectories {
         return parent.openDirectory(name);
     }
 
+    public static boolean hasDamagedLog(String name) {
+        return name.endsWith(DAMAGED_SUFFIX);
+    }
+
     /** Deletes a directory whose commands have been recovered. */
     public void deleteDirectory(String name) throws IOException {
         Disk directory = openDirectory(name);
@@ -49,21 +58,18 @@ public final class PreservedDirectories {
         parent.delete(name + COMPLETE_SUFFIX);
         parent.syncDirectory();
         for (String subdirectory : SUBDIRECTORIES) {
-            Disk files = directory.openDirectory(subdirectory);
-            Directories.deleteFiles(files, _ -> true);
-            // Nothing would list or delete a file that a power loss restores.
-            files.syncDirectory();
-            directory.delete(subdirectory);
+            Directories.deleteDirectory(directory, subdirectory);
         }
     }
 
     /** Moves the log, the snapshot and the state files to a new directory. Nothing may write to them meanwhile. */
     public void preserveData(long wallTimeMs) throws IOException {
+        String suffix = RaftLog.hasQuarantinedFiles(dataDirectory) ? DAMAGED_SUFFIX : "";
         long number = wallTimeMs;
-        while (parent.exists(number + COMPLETE_SUFFIX)) {
+        while (parent.exists(number + suffix + COMPLETE_SUFFIX)) {
             number++;
         }
-        parent.openFile(number + PENDING_SUFFIX).close();
+        parent.openFile(number + suffix + PENDING_SUFFIX).close();
         parent.syncDirectory();
         completePendingMove();
     }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.replication.gate;
 
 import com.valmere.escrow.replication.RaftSettings;
+import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
@@ -8,6 +9,7 @@ import com.valmere.escrow.replication.wire.PeerStatus;
 import com.valmere.escrow.replication.wire.PeerStatusRequest;
 import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
@@ -81,7 +83,7 @@ public final class RejoinGate {
         this.diskTrust = new DiskTrust(context.disk(), context.id());
         this.preservedDirectories = new PreservedDirectories(context.disk());
         preservedDirectories.completePendingMove();
-        this.log = openLog(context, settings, diskTrust);
+        this.log = openLog();
         this.progressRecorder = new ProgressRecorder(context.loop(), log, diskTrust);
         this.rpc = new Rpc<>(context, Channel.REJOIN, PeerStatusRequest.parser(), PeerStatus.parser());
         rpc.serve(this::serveStatus);
@@ -151,15 +153,35 @@ public final class RejoinGate {
         }
     }
 
-    private static RaftLog openLog(NodeContext context, RaftSettings settings, DiskTrust diskTrust) throws IOException {
+    private RaftLog openLog() throws IOException {
         long maxCacheBytes = 2L * settings.maxBatchBytes();
+        retainQuarantinedLog();
         try {
             return RaftLog.open(context.disk(), maxCacheBytes);
         } catch (CorruptLogException e) {
             LOGGER.error("{} quarantines its log: {}", context.id(), e.getMessage());
             diskTrust.revokeTrust();
-            RaftLog.quarantineFiles(context.disk(), context.loop().getWallTimeMs());
+            RaftLog.quarantineFiles(context.disk());
+            retainQuarantinedLog();
             return RaftLog.open(context.disk(), maxCacheBytes);
+        }
+    }
+
+    /**
+     * A damaged log may have forked unnoticed. A store's is preserved with the snapshot and the state files, which determine
+     * the results of its commands. Nothing replays a shard's, so that node keeps its snapshot.
+     */
+    private void retainQuarantinedLog() throws IOException {
+        if (!RaftLog.hasQuarantinedFiles(context.disk())) {
+            return;
+        }
+        long wallTimeMs = context.loop().getWallTimeMs();
+        if (context.id().role() == NodeId.Role.STORE) {
+            diskTrust.revokeTrust();
+            preservedDirectories.preserveData(wallTimeMs);
+        } else {
+            Disk quarantine = context.disk().openDirectory(RaftLog.QUARANTINE_DIRECTORY);
+            Directories.moveFiles(quarantine, quarantine.openDirectory(Long.toString(wallTimeMs)));
         }
     }
 

@@ -75,10 +75,14 @@ public final class RaftLog implements Closeable {
         return log;
     }
 
-    /** Quarantines a corrupt log. It is never deleted, because nothing can verify that the group has all its entries. */
-    public static void quarantineFiles(Disk disk, long wallTimeMs) throws IOException {
-        Disk target = disk.openDirectory(QUARANTINE_DIRECTORY).openDirectory(Long.toString(wallTimeMs));
-        Directories.moveFiles(disk.openDirectory(DIRECTORY), target);
+    /** Moves a corrupt log to {@link #QUARANTINE_DIRECTORY}. */
+    public static void quarantineFiles(Disk disk) throws IOException {
+        Directories.moveFiles(disk.openDirectory(DIRECTORY), disk.openDirectory(QUARANTINE_DIRECTORY));
+    }
+
+    public static boolean hasQuarantinedFiles(Disk disk) throws IOException {
+        return disk.exists(QUARANTINE_DIRECTORY)
+                && !disk.openDirectory(QUARANTINE_DIRECTORY).listFiles().isEmpty();
     }
 
     /** Returns whether the log was neither empty nor a copy when it was opened. */

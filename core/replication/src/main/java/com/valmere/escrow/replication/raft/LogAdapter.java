@@ -129,7 +129,7 @@ final class LogAdapter implements RaftStore {
     @Override
     public void truncateLogEntriesFrom(long index) throws IOException {
         try {
-            new TruncatedEntries(context).saveEntriesAfter(log, index - 1);
+            TruncatedEntries.saveEntriesAfter(context, log, index - 1);
         } catch (IOException e) {
             haltOnWriteFailure(e);
             throw e;

@@ -57,7 +57,7 @@ public final class RaftReplicaFactory implements Replica.Factory {
                 throw new IOException(
                         "cannot make " + id + " the source of its group: its data directory has no entry");
             }
-            // A node whose log was quarantined has only its snapshot's term.
+            // A shard's node whose log was quarantined has only its snapshot's term.
             log.setTermAndVote(Math.max(log.getTerm(), log.getEntryTerm(log.getLastIndex())), id.replica());
             log.flush();
         }

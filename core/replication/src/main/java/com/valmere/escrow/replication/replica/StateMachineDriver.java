@@ -21,7 +21,6 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
-import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +137,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
                 }
             });
         } catch (IOException | RuntimeException e) {
-            CorruptStateException corruption = findCorruption(e);
+            CorruptStateException corruption = CorruptStateException.findCorruption(e);
             if (corruption == null) {
                 throw e;
             }
@@ -258,7 +257,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
             isDownloading = false;
             if (manifest != null) {
                 if (!log.containsEntry(manifest.getIndex(), manifest.getTerm())) {
-                    new TruncatedEntries(context).saveEntriesAfter(log, log.getCommitIndex());
+                    TruncatedEntries.saveEntriesAfter(context, log, log.getCommitIndex());
                 }
                 store.commitDownload(manifest);
                 restoreState();
@@ -291,18 +290,11 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     }
 
     private void handleFailure(Throwable failure) {
-        CorruptStateException corruption = findCorruption(failure);
+        CorruptStateException corruption = CorruptStateException.findCorruption(failure);
         if (corruption == null) {
             context.loop().halt("the state machine or its snapshot failed: " + failure, failure);
         } else {
             reportCorruption(corruption);
         }
-    }
-
-    private static @Nullable CorruptStateException findCorruption(Throwable failure) {
-        UnreadableDataException readFailure = Failures.findCause(failure, UnreadableDataException.class);
-        return readFailure == null
-                ? Failures.findCause(failure, CorruptStateException.class)
-                : new CorruptStateException(readFailure);
     }
 }

@@ -2,13 +2,11 @@ package com.valmere.escrow.replication.replica;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.replication.StateMachine;
-import com.valmere.escrow.replication.log.DamagedLogs;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.runtime.Disk;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * The data directory of a stopped node, or one of its {@code PreservedDirectories}. Blocking; one thread at a time.
@@ -56,14 +54,6 @@ public final class StoppedReplica implements Closeable {
                 stateMachine.apply(index, command);
             }
         }
-    }
-
-    /** Continues a whole {@link #replayLog} with the later entries that are intact in {@code quarantinedLogs}. */
-    public void replayIntactEntries(StateMachine<?> stateMachine, List<Disk> quarantinedLogs) throws IOException {
-        DamagedLogs.readIntactEntries(quarantinedLogs)
-                .tailMap(log.getLastIndex(), false)
-                .forEach((index, entry) ->
-                        entry.getCommandsList().forEach(command -> stateMachine.apply(index, command)));
     }
 
     @Override

@@ -148,11 +148,16 @@ public final class OperationScanner {
         return List.of();
     }
 
-    /**
-     * Visits every operation from the first block that reaches {@code timeMs} on, because salvaged operations can make
-     * a later block older.
-     */
+    /** Visits the operations of {@link #listExtentsSince}. */
     public void scanSince(List<Extent> extents, long timeMs, Consumer<RecordedOperation> consumer) throws IOException {
+        for (Extent extent : listExtentsSince(extents, timeMs)) {
+            storage.openExtent(extent, 0).forEachRemaining(consumer);
+        }
+    }
+
+    /** Returns the extents from the first that reaches {@code timeMs} on. Salvaged operations can make a later block older. */
+    public List<Extent> listExtentsSince(List<Extent> extents, long timeMs) throws IOException {
+        List<Extent> recentExtents = new ArrayList<>();
         boolean hasReachedTime = false;
         for (Extent extent : extents) {
             BlockHeader header = storage.readHeader(extent);
@@ -160,9 +165,10 @@ public final class OperationScanner {
             // The last time of a block that ends with salvaged operations need not be its latest.
             boolean hasRestart = !Generations.isSameGeneration(header.getAfterPosition(), header.getLastPosition());
             if (hasReachedTime || hasRestart) {
-                storage.openExtent(extent, 0).forEachRemaining(consumer);
+                recentExtents.add(extent);
             }
         }
+        return recentExtents;
     }
 
     /** Returns the operations with these identities. It decodes only blocks whose header admits one of them. */

@@ -119,15 +119,6 @@ public final class LocalChain implements AutoCloseable {
         nodes.forEach(node -> DiskFaults.deleteDirectory(getDataDirectory(node)));
     }
 
-    /** Deletes the damaged logs that {@code result} names. They are not salvaged, so the peers must have their entries. */
-    void deleteDamagedLogs(CommandResult result) {
-        dataDirectories.forEach((id, dataDirectory) -> {
-            if (result.output().contains("has a damaged log at " + id + ";")) {
-                DiskFaults.deleteDirectory(dataDirectory.resolve("raft-log-corrupt"));
-            }
-        });
-    }
-
     public CommandResult runAudit() {
         return runEscrow("audit");
     }

@@ -38,7 +38,7 @@ record Runbooks(LocalChain chain, RecordingClient client) {
         LocalChain.CommandResult result = chain.runEscrow(arguments, foundDisks);
         for (int attemptCount = 1; result.exitCode() != 0 && attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             result.appendTo(client.getHistory(), Kind.REPAIR_ATTEMPT, arguments);
-            chain.deleteDamagedLogs(result);
+
             Tasks.sleepMs(2000L * attemptCount);
             result = chain.runEscrow(arguments, foundDisks);
         }

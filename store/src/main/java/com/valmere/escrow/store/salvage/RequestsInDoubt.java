@@ -1,0 +1,91 @@
+package com.valmere.escrow.store.salvage;
+
+import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.wire.LogPage;
+import com.valmere.escrow.store.log.RequestCodec;
+import com.valmere.escrow.store.wire.Attempt;
+import com.valmere.escrow.store.wire.EncodedRequest;
+import com.valmere.escrow.store.wire.StoreCommand;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A request is in doubt if a disk holds its Raft entry, but none holds its outcome or the state to compute it from. Its till
+ * may hold an acceptance, so a salvage counts it as accepted.
+ */
+public final class RequestsInDoubt {
+    private static final int MAX_PAGE_REQUEST_COUNT = 500;
+    private static final int MAX_PAGE_SIZE_BYTES = 128 << 10;
+
+    private RequestsInDoubt() {}
+
+    /** Returns the attempts among {@code commands} that can have been answered with an acceptance. */
+    static List<StoreCommand> parseAcceptableAttempts(List<ByteString> commands) throws IOException {
+        List<StoreCommand> attempts = new ArrayList<>();
+        for (ByteString bytes : commands) {
+            StoreCommand command = StoreCommand.parseFrom(bytes);
+            if (command.hasAttempt() && isAcceptable(command.getAttempt())) {
+                attempts.add(command);
+            }
+        }
+        return attempts;
+    }
+
+    /** A request is attempted again after a borrow or a timeout. Keeps the first attempt of each. */
+    public static List<StoreCommand> removeRepetitions(Stream<StoreCommand> requests) {
+        Map<Map.Entry<Identity, Long>, StoreCommand> distinct = new LinkedHashMap<>();
+        requests.forEach(request -> distinct.putIfAbsent(
+                Map.entry(
+                        RequestKey.of(request).identity(), request.getAttempt().getFingerprint()),
+                request));
+        return List.copyOf(distinct.values());
+    }
+
+    /** Returns as many of the {@code requests} from {@code startIndex} on as fit one HTTP request. */
+    public static List<StoreCommand> getPage(List<StoreCommand> requests, int startIndex) {
+        List<StoreCommand> page = new ArrayList<>();
+        int sizeBytes = 0;
+        for (int i = startIndex;
+                i < requests.size() && page.size() < MAX_PAGE_REQUEST_COUNT && sizeBytes < MAX_PAGE_SIZE_BYTES;
+                i++) {
+            page.add(requests.get(i));
+            sizeBytes += requests.get(i).getSerializedSize();
+        }
+        return page;
+    }
+
+    /** Returns a {@link LogPage} in Base64 that has {@code requests} as accepted. The hubs find the sale of each void. */
+    public static String encodePage(int store, List<StoreCommand> requests) {
+        BlockEncoder encoder = new BlockEncoder(store, 0);
+        for (StoreCommand command : requests) {
+            TillRequest request =
+                    RequestCodec.decodeRequest(command.getAttempt().getRequest());
+            encoder.add(new RecordedOperation(
+                    encoder.getLastPosition() + 1, command.getWallTimeMs(), Mode.PARTITIONED, request, null));
+        }
+        LogPage page = LogPage.newBuilder()
+                .setBlock(encoder.finish(requests.size()).getBytes())
+                .setIsInDoubt(true)
+                .build();
+        return Base64.getEncoder().encodeToString(page.toByteArray());
+    }
+
+    /** A hub decides a signup or a gift-card issue, in a later entry, and its ledger then has the result. */
+    private static boolean isAcceptable(Attempt attempt) {
+        EncodedRequest request = attempt.getRequest();
+        return request.getType() != EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP
+                && request.getType() != EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE
+                && (attempt.getUnknownSkusCount() == 0
+                        || (request.getPendingLinesCount() > 0 && !request.getIsFound()));
+    }
+}
