@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.protocol.wire.StoreMessage;
@@ -122,6 +123,24 @@ class HubLinkTest {
         store.hubs.isQueueing = false;
         assertThat(store.getMergedTotals(milk).spent).isEqualTo(3);
         assertThat(shard.epoch).isOne();
+    }
+
+    @Test
+    void aRoutineDirectiveIsAcknowledgedAtOnceOnlyWhenTheShardAwaitsIt() {
+        store.simulator.runFor(2_000);
+        int reportCount = shard.acceptedReports.size() + 1;
+        store.simulator.runUntil(() -> shard.acceptedReports.size() == reportCount);
+        shard.awaitedDirective = 0;
+        store.hubs.pushDirectives(shard, Directive.newBuilder().setRecall(ScriptedHubs.createQuantity(milk, 900)));
+        store.simulator.runFor(150);
+        assertThat(shard.acceptedReports).hasSize(reportCount);
+
+        shard.awaitedDirective = Long.MAX_VALUE;
+        store.hubs.pushDirectives(shard);
+        store.simulator.runFor(150);
+        assertThat(shard.acceptedReports).hasSize(reportCount + 1);
+        assertThat(shard.acceptedReports.getLast().getIsUrgent()).isTrue();
+        assertThat(shard.getTotals(milk).released).isEqualTo(100);
     }
 
     @Test

@@ -26,6 +26,7 @@ final class ScriptedShard {
     SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     int formatVersion = FormatVersion.CURRENT;
     boolean hasOpenClaim;
+    long awaitedDirective = Long.MAX_VALUE;
     long epoch;
     long mergedPosition;
 
@@ -101,6 +102,7 @@ final class ScriptedShard {
                 .setCursorFingerprint(cursorFingerprint)
                 .setMergedPosition(mergedPosition)
                 .setLedgerIndex(acceptedReports.size())
+                .setAwaitedDirective(Math.min(awaitedDirective, lastDirective))
                 .addAllDirectives(pendingDirectives);
     }
 

@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.wire.ReportBatch;
 import com.valmere.escrow.hub.wire.RoutedReport;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
@@ -17,7 +18,7 @@ import com.valmere.escrow.runtime.NodeId;
  * event loop.
  */
 public final class ReportBatcher {
-    static final long INTERVAL_MS = 20;
+    static final long INTERVAL_MS = 50;
 
     private final EventLoop loop;
     private final PeerBatcher smallReports;
@@ -37,8 +38,13 @@ public final class ReportBatcher {
                 && !report.getIsPartial()
                 && !report.getIsUrgent()
                 && !report.getIsHedge()
-                && report.getBorrowsCount() + report.getIntentsCount() == 0
+                && report.getIntentsCount() == 0
+                && !hasWaitingSale(report)
                 && !CommandCosts.isBulk(report);
+    }
+
+    public static boolean hasWaitingSale(Report report) {
+        return report.getBorrowsCount() > 0 && !report.getBorrowsList().stream().allMatch(Borrow::getIsPrefetch);
     }
 
     void sendReport(NodeId leader, RoutedReport routed) {

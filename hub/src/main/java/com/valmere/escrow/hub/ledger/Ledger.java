@@ -19,6 +19,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
@@ -132,6 +133,9 @@ public final class Ledger implements StateMachine<CommandResult> {
         if (session.hasStockRecords()) {
             session.getDirectives().findPendingBlock().ifPresent(reply::setPendingBlock);
         }
+        if (!shard.settings.isVersion1() && session.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
+            reply.setAwaitedDirective(getAwaitedDirective(store));
+        }
         int sizeBytes = 0;
         for (PendingDirective pending : session.getDirectives().getPending()) {
             if (!session.isLive() || sizeBytes >= maxDirectiveBytes) {
@@ -146,7 +150,11 @@ public final class Ledger implements StateMachine<CommandResult> {
         return reply;
     }
 
-    /** Returns the stores that have new directives or a new mode since the last call. */
+    public long getAwaitedDirective(int store) {
+        return shard.sessions.get(store).getDirectives().getAwaitedNumber();
+    }
+
+    /** Returns the stores that have a new mode, or new directives that are not routine, since the last call. */
     public int[] drainUpdatedStores() {
         return shard.sessions.drainUpdatedStores();
     }

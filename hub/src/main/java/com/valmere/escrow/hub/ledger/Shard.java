@@ -25,6 +25,7 @@ import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -143,7 +144,9 @@ final class Shard {
         // The grants and recalls of a merge or a pass commute. Those of a review answer borrows, and must keep their
         // order.
         sessions.setMustKeepDirectiveOrder(settings.isVersion1());
+        sessions.setDeliveryPriority(getDeliveryPriority(command));
         CommandResult.Builder result = dispatchCommand(command);
+        sessions.setDeliveryPriority(DeliveryPriority.PROMPT);
         sessions.setMustKeepDirectiveOrder(true);
         watchedKeys.reviewTouched(this::reviewKey);
         sessions.finishCommand();
@@ -154,6 +157,14 @@ final class Shard {
         return !borrows.getKeys().isEmpty()
                 || !adjustments.getWaitingKeys().isEmpty()
                 || rebalancer.hasRequestThrough(Long.MAX_VALUE);
+    }
+
+    /** Refills and rebalancing would otherwise cost each session a push and a report for every command. */
+    private static DeliveryPriority getDeliveryPriority(LedgerCommand command) {
+        return switch (command.getKindCase()) {
+            case MERGE_REPORT, TICK, IMPORT_ACCOUNTS, IMPORT_DEMAND, IMPORT_STOCK -> DeliveryPriority.ROUTINE;
+            default -> DeliveryPriority.PROMPT;
+        };
     }
 
     private CommandResult.Builder dispatchCommand(LedgerCommand command) {

@@ -111,6 +111,10 @@ final class DirectiveWindow {
         resendTimerStartMs = nowMs;
     }
 
+    long getAppliedDirective() {
+        return appliedDirective;
+    }
+
     long getSentDirective() {
         return sentDirective;
     }

@@ -20,7 +20,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Answers reports and pushes new directives, normally at once. Three limits apply when there are many, as after a
+ * Answers reports and pushes the directives that are not routine, normally at once. Three limits apply when there are many, as after a
  * catalogue import. A window per session protects the store's link. A window for the whole shard protects the hubs'
  * links, and a rate its event loop; sessions share these two round-robin, and a borrowing store is exempt from them.
  * Many directives travel in bulk replies, so that no lease renewal waits behind them. Confined to the node's event loop.
@@ -117,6 +117,10 @@ final class ReplySender {
         long timeoutMs = !isInTransit && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
                 ? context.timeouts().reportIntervalMs()
                 : context.timeouts().sessionTimeoutMs() / 2;
+        if (!link.isBorrowing(nowMs) && link.sentAwaitedDirective <= link.window.getAppliedDirective()) {
+            // The acknowledgement waits for the store's next report.
+            timeoutMs += context.timeouts().reportIntervalMs();
+        }
         if (link.window.getAcknowledgementWaitMs(nowMs) >= timeoutMs) {
             metrics.resendCounter.accept(1);
             segments.forgetGateway(requireNonNull(link.getRoute()).gateway());
@@ -163,7 +167,9 @@ final class ReplySender {
         Route route = link.getRoute();
         SessionView session = updateWindow(link);
         int sendableBytes = getSendableBytes(link, session);
-        if (route == null || (sendableBytes == 0 && session.getMode() == link.sentMode)) {
+        boolean hasNewState = session.getMode() != link.sentMode
+                || ledger.getAwaitedDirective(link.store) > link.sentAwaitedDirective;
+        if (route == null || (sendableBytes == 0 && !hasNewState)) {
             return;
         }
         Reply.Builder reply = createReply(link, sendableBytes);
@@ -196,7 +202,16 @@ final class ReplySender {
     }
 
     private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes) {
-        return ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
+        Reply.Builder reply = ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
+        // Only an acknowledgement reopens the window.
+        if (reply.getDirectivesCount() > 0 && getFlightSizeBytes(link, reply) > windowSizeBytes / 2) {
+            reply.clearAwaitedDirective();
+        }
+        return reply;
+    }
+
+    private static int getFlightSizeBytes(StoreLink link, Reply.Builder reply) {
+        return link.window.getUnappliedSizeBytes() + reply.build().getSerializedSize();
     }
 
     /** Directives that follow a bulk reply are bulk too, because the store drops those that arrive out of order. */
@@ -204,9 +219,9 @@ final class ReplySender {
         if (reply.getDirectivesCount() == 0 || !link.acceptsBulkReplies()) {
             return false;
         }
-        int flightSizeBytes =
-                link.window.getUnappliedSizeBytes() + reply.build().getSerializedSize();
-        return link.window.isNewestBatchInTransit() || flightSizeBytes > SMALL_FLIGHT_SIZE_BYTES / context.shardCount();
+
+        return link.window.isNewestBatchInTransit()
+                || getFlightSizeBytes(link, reply) > SMALL_FLIGHT_SIZE_BYTES / context.shardCount();
     }
 
     private void sendBulkReply(StoreLink link, Route route, Reply.Builder reply) {
@@ -232,6 +247,7 @@ final class ReplySender {
         }
         if (route.equals(link.getRoute())) {
             link.sentMode = reply.getMode();
+            link.sentAwaitedDirective = reply.hasAwaitedDirective() ? reply.getAwaitedDirective() : Long.MAX_VALUE;
         }
         boolean hasSegments = segments.removeSentContents(route.gateway(), reply);
         RoutedReply.Builder routed = RoutedReply.newBuilder()

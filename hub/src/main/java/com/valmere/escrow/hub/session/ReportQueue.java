@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.valmere.escrow.hub.gateway.ReportBatcher;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.CommandCosts;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
@@ -10,7 +11,6 @@ import com.valmere.escrow.hub.session.StoreLink.ReceivedReport;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
@@ -169,12 +169,9 @@ final class ReportQueue {
 
     /** Returns whether a till may be waiting for the merge of {@code report}. */
     private boolean isAwaited(StoreLink link, Report report) {
-        if (report.getIntentsCount() > 0) {
-            return true;
-        }
-        return report.getBorrowsCount() > 0
-                ? !report.getBorrowsList().stream().allMatch(Borrow::getIsPrefetch)
-                : report.getIsUrgent() && link.isBorrowing(loop.getMonotonicTimeMs());
+        return report.getIntentsCount() > 0
+                || ReportBatcher.hasWaitingSale(report)
+                || (report.getIsUrgent() && link.isBorrowing(loop.getMonotonicTimeMs()));
     }
 
     /** A deposed leader must not renew a lease. One read barrier rules that out for all renewals that preceded it. */

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.session;
 
+import com.valmere.escrow.hub.gateway.ReportBatcher;
 import com.valmere.escrow.hub.wire.LinkView;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.Report;
@@ -25,6 +26,7 @@ final class StoreLink {
     @Nullable
     SessionMode sentMode;
 
+    long sentAwaitedDirective;
     boolean isPushQueued;
 
     // Written by SessionTimers.
@@ -74,7 +76,7 @@ final class StoreLink {
         silenceTimerStartMs = nowMs;
         reportedPosition = Math.max(reportedPosition, report.getEndPosition());
         allowanceIndex = report.getAllowanceIndex();
-        if (report.getBorrowsCount() > 0) {
+        if (ReportBatcher.hasWaitingSale(report)) {
             markBorrowing(nowMs + borrowTimeoutMs);
         }
     }

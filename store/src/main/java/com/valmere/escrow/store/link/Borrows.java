@@ -75,6 +75,10 @@ public final class Borrows {
     /** Adds a need, or renews one without changing its queue position. */
     public void addNeed(long key, Waiter waiter, long quantity) {
         Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
+        if (demand.needs.isEmpty() && demand.prefetchQuantity > 0) {
+            // A prefetch is neither urgent nor hedged, so the sale sends a borrow of its own.
+            demand.isInFlight = false;
+        }
         demand.needs.merge(
                 waiter, new Need(quantity, false), (earlier, need) -> earlier.quantity() == quantity ? earlier : need);
         requestBorrow(key, demand);
@@ -132,8 +136,19 @@ public final class Borrows {
         return borrows;
     }
 
+    /** Returns whether a sale or a prefetch still lacks units after the answer to its borrow. */
+    boolean hasUnsentBorrow(int shard) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        return demandsByShard.get(shard - 1).long2ObjectEntrySet().stream()
+                .anyMatch(entry -> !entry.getValue().isInFlight
+                        && getBorrowQuantity(entry.getValue(), nowMs)
+                                > state.getSlices().getExclusive(entry.getLongKey()));
+    }
+
+    /** Ignores prefetches. */
     boolean hasBorrowInFlight(int shard) {
-        return demandsByShard.get(shard - 1).values().stream().anyMatch(demand -> demand.isInFlight);
+        return demandsByShard.get(shard - 1).values().stream()
+                .anyMatch(demand -> demand.isInFlight && !demand.needs.isEmpty());
     }
 
     void markLost(int shard) {

@@ -36,6 +36,7 @@ final class Reporter {
     private static final class Stream {
         final int shard;
         final ReportWindow window;
+        final AwaitedDirectives awaitedDirectives = new AwaitedDirectives();
         boolean isDue;
         boolean isBuilding;
         boolean hasUnreportedRelease;
@@ -101,11 +102,18 @@ final class Reporter {
         scheduleFlush();
     }
 
-    /** Reports that {@code directives} have been applied. */
+    /** Reports that {@code directives} have been applied: at once if something waits for that. */
     void acknowledgeDirectives(int shard, List<Directive> directives) {
         streams.get(shard - 1).hasUnreportedRelease |=
                 directives.stream().anyMatch(DirectiveFeed::lowersExclusiveParts);
-        requestReport(shard);
+        if (hasAwaitedDirectives(streams.get(shard - 1)) || borrows.hasUnsentBorrow(shard)) {
+            requestReport(shard);
+        }
+    }
+
+    private boolean hasAwaitedDirectives(Stream stream) {
+        Session session = state.getSession(stream.shard);
+        return session.isLive() && stream.awaitedDirectives.isReportDue(session.getAppliedDirective());
     }
 
     /** Sends every shard a report or, where none is possible, a probe. Silent shards get one through another hub too. */
@@ -146,6 +154,8 @@ final class Reporter {
         if (reply.getBulkMarker() != 0) {
             stream.bulkMarker = reply.getBulkMarker();
         }
+        stream.awaitedDirectives.handleReply(reply);
+        stream.isDue |= hasAwaitedDirectives(stream);
         Acknowledgement acknowledgement = stream.window.handleReply(reply);
         boolean hasReceipt = stream.window.hasValidReceipt(
                 reply, state.getSession(stream.shard).getEpoch());
@@ -329,8 +339,10 @@ final class Reporter {
                     .setCatalogSize(state.getCatalog().getItemCount(stream.shard));
             if (session.isLive()) {
                 report.addAllBorrows(borrows.takeBorrows(stream.shard))
-                        .setIsUrgent(stream.hasUnreportedRelease || borrows.hasBorrowInFlight(stream.shard));
+                        .setIsUrgent((stream.hasUnreportedRelease && hasAwaitedDirectives(stream))
+                                || borrows.hasBorrowInFlight(stream.shard));
                 stream.hasUnreportedRelease = false;
+                stream.awaitedDirectives.markReported(session.getAppliedDirective());
             }
             builder.addReport(report);
             stream.isDue = false;

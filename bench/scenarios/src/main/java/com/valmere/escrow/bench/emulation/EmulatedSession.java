@@ -8,6 +8,7 @@ import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.link.AwaitedDirectives;
 import com.valmere.escrow.store.link.ReportSettings;
 import com.valmere.escrow.store.link.ReportWindow;
 import com.valmere.escrow.store.link.ReportWindow.Acknowledgement;
@@ -33,6 +34,7 @@ final class EmulatedSession {
     private final int shard;
     private final Observations observations;
     private final ReportWindow window = new ReportWindow(0);
+    private final AwaitedDirectives awaitedDirectives = new AwaitedDirectives();
     private final UnmergedSums sums = new UnmergedSums();
     private final Long2ObjectMap<OpenBorrow> openBorrowByKey = new Long2ObjectOpenHashMap<>();
     private final List<Borrow> unsentBorrows = new ArrayList<>();
@@ -145,9 +147,12 @@ final class EmulatedSession {
         isDue = isLive() && (report.hasFragment() || report.getEndPosition() < position);
         if (isLive() && !isDue) {
             report.setIsPartial(false)
-                    .setIsUrgent(hasUnreportedRelease || !openBorrowByKey.isEmpty())
+                    .setIsUrgent((hasUnreportedRelease && awaitedDirectives.isReportDue(appliedDirective))
+                            || openBorrowByKey.values().stream()
+                                    .anyMatch(borrow -> !borrow.request().getIsPrefetch()))
                     .addAllBorrows(unsentBorrows);
             hasUnreportedRelease = false;
+            awaitedDirectives.markReported(appliedDirective);
             unsentBorrows.clear();
         }
         return report;
@@ -201,10 +206,11 @@ final class EmulatedSession {
                 Directive expanded =
                         CatalogSegments.expandDirective(directive, context.id().group());
                 catalogSize += expanded.getCatalogPage().getSkusCount();
-                isDue = true;
                 directiveConsumer.accept(expanded);
             }
         }
+        awaitedDirectives.handleReply(reply);
+        isDue |= awaitedDirectives.isReportDue(appliedDirective);
     }
 
     private void reconnectSession(Reply reply, long position) {

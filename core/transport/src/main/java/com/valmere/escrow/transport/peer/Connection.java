@@ -27,6 +27,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
 
     private static final long MIN_FAST_LINK_WINDOW_BYTES = 2 << 20;
 
+    private static final long PING_DELAY_MS = 300;
+
+    /** A hub cannot dial a replacement, so it can wait for the store's next report instead of pinging after each answer. */
+    private static final long STORE_PING_DELAY_MS = 1_500;
+
     private final NettyEventLoop loop;
     private final Peer peer;
     private final Channel channel;
@@ -49,7 +54,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
         this.certificate = certificate;
         this.isDialer = isDialer;
         this.window = new BulkWindow(peer.isStoreLink() ? MIN_STORE_LINK_WINDOW_BYTES : MIN_FAST_LINK_WINDOW_BYTES);
-        this.stallDetector = new StallDetector(loop, this);
+        this.stallDetector =
+                new StallDetector(loop, peer.isStoreLink() && !isDialer ? STORE_PING_DELAY_MS : PING_DELAY_MS, this);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addLast(new FrameDecoder(this), this);
         if (isDialer) {

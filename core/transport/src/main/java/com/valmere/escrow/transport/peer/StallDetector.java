@@ -7,7 +7,7 @@ import com.valmere.escrow.runtime.EventLoop;
  * so an idle connection costs no traffic and no wake-up. Confined to the event loop.
  */
 final class StallDetector {
-    private static final long PING_DELAY_MS = 300;
+
     private static final long STALL_TIMEOUT_MS = 600;
     private static final long CLOSE_TIMEOUT_MS = 30_000;
 
@@ -30,14 +30,16 @@ final class StallDetector {
     }
 
     private final EventLoop loop;
+    private final long pingDelayMs;
     private final Listener listener;
     private State state = State.CONFIRMED;
     private long deadlineMs;
     private EventLoop.Timer timer = () -> {};
     private boolean isTimerSet;
 
-    StallDetector(EventLoop loop, Listener listener) {
+    StallDetector(EventLoop loop, long pingDelayMs, Listener listener) {
         this.loop = loop;
+        this.pingDelayMs = pingDelayMs;
         this.listener = listener;
     }
 
@@ -47,7 +49,7 @@ final class StallDetector {
 
     void recordSend() {
         if (state == State.CONFIRMED) {
-            enterState(State.AWAITING_INPUT, PING_DELAY_MS);
+            enterState(State.AWAITING_INPUT, pingDelayMs);
         }
     }
 

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger.allocation;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -50,11 +51,12 @@ public final class Borrows {
     }
 
     /** Queues a borrow. One that the store already has for the key is replaced, and keeps its queue position. */
-    public void queueBorrow(long key, Session session, long quantity) {
+    public void queueBorrow(long key, Session session, long quantity, boolean isPrefetch) {
         addBorrower(Borrower.newBuilder()
                 .setKey(key)
                 .setStore(session.getStore())
                 .setQuantity(quantity)
+                .setIsPrefetch(isPrefetch)
                 .setTick(clock.getTickCount())
                 .build());
     }
@@ -65,7 +67,8 @@ public final class Borrows {
         if (queue == null) {
             return;
         }
-        sessions.setServingBorrowers(true);
+        boolean isSaleWaiting = !queue.values().stream().allMatch(Borrower::getIsPrefetch);
+        sessions.setDeliveryPriority(isSaleWaiting ? DeliveryPriority.URGENT : DeliveryPriority.PROMPT);
         queue.values().removeIf(borrower -> isObsolete(escrow, borrower));
         if (mayGrant && !queue.isEmpty()) {
             List<Borrower> ready = new ArrayList<>(queue.values());
@@ -77,9 +80,20 @@ public final class Borrows {
                 serveScarceKey(escrow, waiting);
             }
         }
-        sessions.setServingBorrowers(false);
         if (queue.isEmpty()) {
             queues.remove(escrow.getKey());
+        } else {
+            expediteRecalls(escrow);
+        }
+        sessions.setDeliveryPriority(DeliveryPriority.PROMPT);
+    }
+
+    /** The waiting borrowers may depend on a routine recall. */
+    private void expediteRecalls(Escrow escrow) {
+        for (Session holder : sessions.getPossibleHolders(escrow)) {
+            if (holder.getDirectives().hasRoutineRecallOrDemotion(escrow.getKey())) {
+                sessions.requestAcknowledgement(holder);
+            }
         }
     }
 

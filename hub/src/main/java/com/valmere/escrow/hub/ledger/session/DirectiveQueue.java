@@ -29,6 +29,14 @@ public final class DirectiveQueue {
     /** The latest unacknowledged recall or demotion of a key. */
     public record Recall(long keptQuantity, long directiveNumber, long tick) {}
 
+    interface Listener {
+        /** Runs for each recall and demotion, and for the first entry of any other directive that lists keys. */
+        void handleEntry(boolean lowersSlice);
+
+        /** Runs for a directive that takes no entries, such as a catalog page or a decision. */
+        void handleStandaloneDirective();
+    }
+
     private static final class OpenDirective {
         final Directive.Builder builder = Directive.newBuilder();
         int entryCount;
@@ -36,22 +44,32 @@ public final class DirectiveQueue {
 
     private final LedgerClock clock;
     private final BooleanSupplier mustKeepOrder;
-    private final Runnable onDirectiveAdded;
+    private final Listener listener;
     private final ArrayDeque<PendingDirective> pending = new ArrayDeque<>();
     private final List<OpenDirective> openDirectives = new ArrayList<>();
     private final Long2ObjectOpenHashMap<Recall> recalls = new Long2ObjectOpenHashMap<>(0);
     private final Long2ObjectOpenHashMap<Recall> demotions = new Long2ObjectOpenHashMap<>(0);
     private final PendingBlocks blocks = new PendingBlocks();
     private long appliedNumber;
+    private long awaitedNumber;
 
-    DirectiveQueue(LedgerClock clock, BooleanSupplier mustKeepOrder, Runnable onDirectiveAdded) {
+    DirectiveQueue(LedgerClock clock, BooleanSupplier mustKeepOrder, Listener listener) {
         this.clock = clock;
         this.mustKeepOrder = mustKeepOrder;
-        this.onDirectiveAdded = onDirectiveAdded;
+        this.listener = listener;
     }
 
     public long getAppliedNumber() {
         return appliedNumber;
+    }
+
+    /** Returns the last directive whose acknowledgement something waits for. No command reads it. */
+    public long getAwaitedNumber() {
+        return awaitedNumber;
+    }
+
+    void awaitAll() {
+        awaitedNumber = getLastNumber();
     }
 
     public long getLastNumber() {
@@ -79,6 +97,14 @@ public final class DirectiveQueue {
         return recalls.containsKey(key) || demotions.containsKey(key);
     }
 
+    public boolean hasRoutineRecallOrDemotion(long key) {
+        return isRoutine(recalls.get(key)) || isRoutine(demotions.get(key));
+    }
+
+    private boolean isRoutine(@Nullable Recall recall) {
+        return recall != null && recall.directiveNumber() > awaitedNumber;
+    }
+
     public void addGrant(long key, long quantity) {
         addEntry(Directive.KindCase.GRANT).getGrantBuilder().addKeys(key).addQuantities(quantity);
     }
@@ -101,12 +127,14 @@ public final class DirectiveQueue {
         Directive.Builder directive = addEntry(Directive.KindCase.RECALL);
         directive.getRecallBuilder().addKeys(key).addQuantities(keptQuantity);
         recalls.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
+        listener.handleEntry(true);
     }
 
     public void addDemotion(long key, long keptQuantity) {
         Directive.Builder directive = addEntry(Directive.KindCase.DEMOTION);
         directive.getDemotionBuilder().addKeys(key).addQuantities(keptQuantity);
         demotions.put(key, new Recall(keptQuantity, directive.getNumber(), clock.getTickCount()));
+        listener.handleEntry(true);
     }
 
     public void addDenial(long key, long availableQuantity, long balance, ShortageCause cause) {
@@ -189,6 +217,7 @@ public final class DirectiveQueue {
         List<PendingDirective> cancelled = List.copyOf(pending);
         pending.clear();
         blocks.removeThrough(Long.MAX_VALUE);
+        awaitAll();
         recalls.clear();
         demotions.clear();
         return cancelled;
@@ -197,6 +226,7 @@ public final class DirectiveQueue {
     public void restore(long restoredAppliedNumber, List<PendingDirective> directives) {
         appliedNumber = restoredAppliedNumber;
         pending.addAll(directives);
+        awaitAll();
         for (PendingDirective directive : directives) {
             blocks.addDirective(directive.getDirective());
             restoreRecalls(recalls, directive.getDirective().getRecall(), directive);
@@ -237,14 +267,14 @@ public final class DirectiveQueue {
         OpenDirective open = new OpenDirective();
         open.entryCount = 1;
         openDirectives.add(open);
-        onDirectiveAdded.run();
+        listener.handleEntry(false);
         return open.builder.setNumber(getLastNumber());
     }
 
     private void add(Directive.Builder directive, PendingDirective.Builder envelope) {
         closeDirectives();
         enqueue(directive.setNumber(getLastNumber() + 1), envelope);
-        onDirectiveAdded.run();
+        listener.handleStandaloneDirective();
     }
 
     private void enqueue(Directive.Builder directive, PendingDirective.Builder envelope) {

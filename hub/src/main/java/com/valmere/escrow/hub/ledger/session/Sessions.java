@@ -15,6 +15,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Every store's session, in store order. */
 public final class Sessions {
+    private final class DirectiveListener implements DirectiveQueue.Listener {
+        private final int store;
+
+        DirectiveListener(int store) {
+            this.store = store;
+        }
+
+        @Override
+        public void handleEntry(boolean lowersSlice) {
+            if (priority == DeliveryPriority.ROUTINE) {
+                touchedStores.set(store);
+            } else if (lowersSlice) {
+                requestAcknowledgement(get(store));
+            } else {
+                notifyStore(store);
+            }
+        }
+
+        @Override
+        public void handleStandaloneDirective() {
+            requestAcknowledgement(get(store));
+        }
+    }
+
     private final LedgerClock clock;
     private final List<Session> sessions = new ArrayList<>();
     private @Nullable Session[] sessionByStore = new Session[0];
@@ -31,7 +55,7 @@ public final class Sessions {
     /** Stores that got a directive for which a sale waits. No command reads the set. */
     private final BitSet urgentStores = new BitSet();
 
-    private boolean isServingBorrowers;
+    private DeliveryPriority priority = DeliveryPriority.PROMPT;
 
     public Sessions(LedgerClock clock) {
         this.clock = clock;
@@ -40,7 +64,7 @@ public final class Sessions {
     public Session add(int store) {
         Session session = new Session(
                 store,
-                new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, () -> notifyStore(store)),
+                new DirectiveQueue(clock, () -> mustKeepDirectiveOrder, new DirectiveListener(store)),
                 sizeBytes -> retainedSizeBytes += sizeBytes);
         if (store >= sessionByStore.length) {
             sessionByStore = Arrays.copyOf(sessionByStore, 2 * store);
@@ -119,14 +143,20 @@ public final class Sessions {
     public void notifyStore(int store) {
         touchedStores.set(store);
         updatedStores.set(store);
-        if (isServingBorrowers) {
+        if (priority == DeliveryPriority.URGENT) {
             urgentStores.set(store);
         }
     }
 
-    /** While this is true, new directives are urgent. */
-    public void setServingBorrowers(boolean isServing) {
-        isServingBorrowers = isServing;
+    /** Sets the priority of the entries that are added to directives from now on. */
+    public void setDeliveryPriority(DeliveryPriority value) {
+        priority = value;
+    }
+
+    /** Has the store acknowledge its pending directives at once, the routine ones too. */
+    public void requestAcknowledgement(Session session) {
+        session.getDirectives().awaitAll();
+        notifyStore(session.getStore());
     }
 
     public void drainUrgentStores(IntConsumer consumer) {

@@ -245,7 +245,7 @@ public record ReportMerger(
         long quantity = Math.min(maxQuantity, escrow.getBalance());
         if (quantity > escrow.getExclusive(session)
                 && parts.refills().balanceSlices().hasCapacityFor(escrow, session)) {
-            borrows.queueBorrow(escrow.getKey(), session, quantity);
+            borrows.queueBorrow(escrow.getKey(), session, quantity, true);
             watchedKeys.markForReview(escrow);
         } else {
             denials.denyBorrow(escrow, session, maxQuantity, escrow.getExclusive(session));
@@ -260,7 +260,7 @@ public record ReportMerger(
         } else if (borrow.getIsPrefetch()) {
             addPrefetch(escrow, session, borrow.getQuantity());
         } else if (borrow.getQuantity() > 0) {
-            borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity());
+            borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity(), false);
             watchedKeys.markForReview(escrow);
         }
     }
