@@ -37,8 +37,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class ArchiveStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveStorage.class);
-    /** Small blocks of this total size start a compaction. At twice the size they are refused until it ends. */
-    private static final long COMPACTION_THRESHOLD_BYTES = 48 << 20;
+    private static final long MIN_COMPACTION_THRESHOLD_BYTES = 48 << 20;
+    private static final long MAX_COMPACTION_THRESHOLD_BYTES = 512 << 20;
+
+    /** Otherwise a node with more stores would compact shorter tails, and encode their operations more often. */
+    private static final long COMPACTION_THRESHOLD_BYTES_PER_STORE = 192 << 10;
 
     private static final long COMPACTION_INTERVAL_MS = 120_000;
     private static final long COMPACTION_RETRY_DELAY_MS = 5_000;
@@ -154,10 +157,15 @@ public final class ArchiveStorage {
                     .thenCompose(_ -> history.getFileWrites().submit(() -> mergeRuns(history, true)))
                     .thenCompose(_ -> writeFiles(history, () -> List.of(block)));
         }
-        if (journaledSizeBytes >= COMPACTION_THRESHOLD_BYTES) {
+        // Small blocks of this total size start a compaction. At twice the size they are refused until it ends.
+        long thresholdBytes = Math.clamp(
+                histories.size() * COMPACTION_THRESHOLD_BYTES_PER_STORE,
+                MIN_COMPACTION_THRESHOLD_BYTES,
+                MAX_COMPACTION_THRESHOLD_BYTES);
+        if (journaledSizeBytes >= thresholdBytes) {
             compactJournal();
         }
-        return journaledSizeBytes < 2 * COMPACTION_THRESHOLD_BYTES
+        return journaledSizeBytes < 2 * thresholdBytes
                 ? journal.append(block)
                 : CompletableFuture.failedFuture(new UnavailableException("the archive journal is full"));
     }
