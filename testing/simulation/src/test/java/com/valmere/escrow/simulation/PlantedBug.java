@@ -32,19 +32,19 @@ enum PlantedBug {
     /** The store takes every reply for one of its current epoch. */
     NO_EPOCH_FENCE("store.link.HubLink", "handleReply"),
     /** The shard merges a report wherever it starts. */
-    NO_CURSOR_CHECK("hub.ledger.ReportMerger", "startsAtCursor"),
+    NO_CURSOR_CHECK("hub.ledger.settlement.ReportMerger", "startsAtCursor"),
     /** The shard enlarges slices regardless of the oversell limit. */
-    NO_OVERSELL_LIMIT("hub.ledger.Grants", "getHeadroom"),
+    NO_OVERSELL_LIMIT("hub.ledger.allocation.Grants", "getHeadroom"),
     /** A claim closes before the other stores have released the key. */
-    NO_SETTLEMENT_WAIT("hub.ledger.Settlement", "isWaiting"),
+    NO_SETTLEMENT_WAIT("hub.ledger.settlement.Settlement", "isWaiting"),
     /** The store spends its whole slice in every mode. */
     STANDBY_SPENT_WHILE_CONNECTED("store.state.Coverage", "checkDebit"),
     /** The shard replaces the spent standby units at each reconnection. */
-    STANDBY_RENEWED_BY_FLAP("hub.ledger.Counts", "applyStockSums"),
+    STANDBY_RENEWED_BY_FLAP("hub.ledger.stock.Counts", "applyStockSums"),
     /** The shard applies a count's effect on the balance twice. */
-    COUNT_APPLIED_TWICE("hub.ledger.Adjustments", "applyCount"),
+    COUNT_APPLIED_TWICE("hub.ledger.stock.Adjustments", "applyCount"),
     /** The shard cancels a find although connected stores hold those units, so that they can sell below zero. */
-    FIND_CANCELLED_UNCONDITIONALLY("hub.ledger.Adjustments", "tryFindCancellation");
+    FIND_CANCELLED_UNCONDITIONALLY("hub.ledger.stock.Adjustments", "tryFindCancellation");
 
     private static final String PROJECT_PACKAGE = "com.valmere.escrow.";
 
@@ -58,7 +58,10 @@ enum PlantedBug {
 
     /** Returns {@link SeededRun#runSeed} on a private copy of the project's classes that has this bug. */
     LongConsumer loadBuggyRun() throws ReflectiveOperationException {
-        Method runSeed = new Loader().loadClass(SeededRun.class.getName()).getMethod("runSeed", long.class);
+        Loader loader = new Loader();
+        // Fails at once if the class or its method has been renamed.
+        loader.loadClass(className);
+        Method runSeed = loader.loadClass(SeededRun.class.getName()).getMethod("runSeed", long.class);
         return seed -> {
             try {
                 runSeed.invoke(null, seed);
@@ -118,7 +121,8 @@ enum PlantedBug {
 
     /** Emits {@code PlantedLedgerCode.renewStandby(item, session, sum)}. */
     private static void emitStandbyRenewal(CodeBuilder code) {
-        List<ClassDesc> parameterTypes = Stream.of("hub.ledger.table.Item", "hub.ledger.Session", "protocol.KeySum")
+        List<ClassDesc> parameterTypes = Stream.of(
+                        "hub.ledger.table.Item", "hub.ledger.session.Session", "protocol.KeySum")
                 .map(name -> ClassDesc.of(PROJECT_PACKAGE + name))
                 .toList();
         IntStream.range(0, parameterTypes.size()).map(code::parameterSlot).forEach(code::aload);
