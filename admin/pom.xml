@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>com.valmere.escrow</groupId>
+      <artifactId>escrow-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.valmere.escrow</groupId>
       <artifactId>escrow-node</artifactId>
       <version>${project.version}</version>
     </dependency>

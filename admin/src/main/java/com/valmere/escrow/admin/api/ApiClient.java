@@ -1,7 +1,10 @@
 package com.valmere.escrow.admin.api;
 
 import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.client.failover.Attempt;
+import com.valmere.escrow.client.failover.Failover;
+import com.valmere.escrow.client.failover.IdempotentRequest;
+import com.valmere.escrow.client.failover.RetryPolicy;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -14,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +30,8 @@ import tools.jackson.databind.JsonNode;
  */
 public final class ApiClient {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(35);
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final RetryPolicy RETRY_POLICY =
+            RetryPolicy.ofSequential(Duration.ofMillis(100), Duration.ofSeconds(60));
 
     private final HttpClient httpClient;
     private final List<URI> urls;
@@ -66,36 +70,23 @@ public final class ApiClient {
     }
 
     /**
-     * Repeats the request at node after node until its outcome is known. Throws a {@link CommandException} after a
+     * Repeats the request at each node in turn until its outcome is known. Throws a {@link CommandException} after a
      * minute, or at once if every node refuses the connection.
      */
     public ApiResponse sendRequest(String method, String path, @Nullable Object body, Map<String, String> headers) {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        int refusalCount = 0;
-        for (int urlIndex = preferredUrlIndex.get(); ; urlIndex = (urlIndex + 1) % urls.size()) {
-            String failure;
-            try {
-                ApiResponse response = sendToNode(urls.get(urlIndex), method, path, body, headers, REQUEST_TIMEOUT);
-                if (!response.isRetryable()) {
-                    preferredUrlIndex.set(urlIndex);
-                    return response;
-                }
-                refusalCount = 0;
-                failure = response.toString();
-            } catch (IOException e) {
-                refusalCount =
-                        e instanceof ConnectException || e instanceof SSLHandshakeException ? refusalCount + 1 : 0;
-                if (refusalCount == urls.size()) {
-                    throw new CommandException(describeRefusal(e), e);
-                }
-                failure = urls.get(urlIndex) + ": " + e;
-            }
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new CommandException(method + " " + path + " got no answer in " + RETRY_TIMEOUT.toSeconds()
-                        + " s. Check that two of the three replicas run and are connected. Last error: " + failure);
-            }
-            Polling.sleep(refusalCount == 0 ? RETRY_INTERVAL : Duration.ZERO);
+        NodeRequest request = new NodeRequest(url -> sendToNode(url, method, path, body, headers, REQUEST_TIMEOUT));
+        try {
+            Failover.runRequest(RETRY_POLICY, urls.size(), preferredUrlIndex.get(), request);
+        } catch (InterruptedException e) {
+            throw CommandException.ofInterruption(e);
         }
+        if (request.finalResponse == null) {
+            throw new CommandException(method + " " + path + " got no answer in "
+                    + RETRY_POLICY.timeout().toSeconds()
+                    + " s. Check that two of the three replicas run and are connected. Last error: "
+                    + request.lastFailure);
+        }
+        return request.finalResponse;
     }
 
     /** Makes one attempt at the preferred node, and returns any response. */
@@ -104,7 +95,7 @@ public final class ApiClient {
         return sendToNode(urls.get(preferredUrlIndex.get()), method, path, body, Map.of(), timeout);
     }
 
-    private String describeRefusal(IOException refusal) {
+    private String describeRefusal(Throwable refusal) {
         return refusal instanceof SSLHandshakeException
                 ? "the TLS handshake with " + urls.getFirst() + " failed: " + refusal.getMessage()
                         + ". Pass the deployment's ca.pem with --ca-file."
@@ -137,6 +128,50 @@ public final class ApiClient {
             return new ApiResponse(url, response.statusCode(), response.headers(), response.body());
         } catch (InterruptedException e) {
             throw CommandException.ofInterruption(e);
+        }
+    }
+
+    private interface Sender {
+        ApiResponse sendTo(URI nodeUrl) throws IOException;
+    }
+
+    private final class NodeRequest implements IdempotentRequest<ApiResponse> {
+        private final Sender sender;
+        private int consecutiveRefusalCount;
+        private @Nullable ApiResponse finalResponse;
+        private @Nullable String lastFailure;
+
+        NodeRequest(Sender sender) {
+            this.sender = sender;
+        }
+
+        @Override
+        public CompletableFuture<ApiResponse> sendAttempt(int nodeIndex) {
+            try {
+                return CompletableFuture.completedFuture(sender.sendTo(urls.get(nodeIndex)));
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        @Override
+        public Decision handleAttempt(Attempt<ApiResponse> attempt) {
+            ApiResponse response = attempt.response();
+            if (response != null && !response.isRetryable()) {
+                preferredUrlIndex.set(attempt.nodeIndex());
+                finalResponse = response;
+                return Decision.FINISH;
+            }
+            Throwable failure = attempt.failure();
+            lastFailure = response != null ? response.toString() : urls.get(attempt.nodeIndex()) + ": " + failure;
+            if (failure instanceof ConnectException || failure instanceof SSLHandshakeException) {
+                if (++consecutiveRefusalCount == urls.size()) {
+                    throw new CommandException(describeRefusal(failure), failure);
+                }
+                return Decision.RETRY_WITHOUT_BACKOFF;
+            }
+            consecutiveRefusalCount = 0;
+            return Decision.RETRY;
         }
     }
 }

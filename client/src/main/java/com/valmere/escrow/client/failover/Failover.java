@@ -59,8 +59,8 @@ public final class Failover<R> {
     private void startAttempt(int nodeIndex) {
         int attemptNumber = ++attemptCount;
         request.sendAttempt(nodeIndex)
-                .handle((response, failure) -> new Attempt<>(nodeIndex, response, failure))
-                .thenAcceptAsync(attempt -> finishAttempt(attemptNumber, attempt), completionExecutor)
+                .handle((response, failure) -> new Attempt<>(attemptNumber, nodeIndex, response, failure))
+                .thenAcceptAsync(this::finishAttempt, completionExecutor)
                 .exceptionally(failure -> {
                     result.completeExceptionally(failure);
                     return null;
@@ -68,13 +68,13 @@ public final class Failover<R> {
         scheduleHedge(attemptNumber, nodeIndex, getAgeNs());
     }
 
-    private void finishAttempt(int attemptNumber, Attempt<R> attempt) {
+    private void finishAttempt(Attempt<R> attempt) {
         Decision decision = request.handleAttempt(attempt);
         if (decision == Decision.FINISH) {
             result.complete(true);
         } else {
             long delayNs = decision == Decision.RETRY ? policy.backoff().computeNs(getAgeNs()) : 0;
-            scheduleIfLatest(attemptNumber, delayNs, () -> startAttemptAfter(attempt.nodeIndex()));
+            scheduleIfLatest(attempt.number(), delayNs, () -> startAttemptAfter(attempt.nodeIndex()));
         }
     }
 

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the age of the request from which no attempt starts
  */
 public record RetryPolicy(Delay backoff, @Nullable Delay hedgeDelay, Duration timeout) {
+    public static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
     /** A delay of the request's age divided by {@code ageDivisor}, so that a long outage causes few attempts. */
     public record Delay(int ageDivisor, Duration min, Duration max) {
         long computeNs(long ageNs) {

@@ -3,12 +3,17 @@ package com.valmere.escrow.bench.chain;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.HubClient;
+import com.valmere.escrow.client.failover.Attempt;
+import com.valmere.escrow.client.failover.Failover;
+import com.valmere.escrow.client.failover.IdempotentRequest;
+import com.valmere.escrow.client.failover.RetryPolicy;
 import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -33,7 +38,7 @@ public final class HubApi {
 
     private final Chain chain;
     private final List<NodeId> nodes;
-    private final Duration requestTimeout;
+    private final RetryPolicy retryPolicy;
     private final AtomicInteger requestCount = new AtomicInteger();
 
     public HubApi(Chain chain, int hub) {
@@ -53,7 +58,7 @@ public final class HubApi {
     private HubApi(Chain chain, List<NodeId> nodes, Duration requestTimeout) {
         this.chain = chain;
         this.nodes = nodes;
-        this.requestTimeout = requestTimeout;
+        this.retryPolicy = RetryPolicy.ofSequential(POLL_INTERVAL, requestTimeout);
     }
 
     /** Sends a read to the nodes of {@code store}, with the same retries. */
@@ -222,28 +227,40 @@ public final class HubApi {
     private CompletableFuture<JsonNode> send(Call call, int requestNumber) {
         ChainClient client =
                 chain.getClients().get(requestNumber % chain.getClients().size());
-        CompletableFuture<JsonNode> result = new CompletableFuture<>();
-        sendAttempt(client, call, requestNumber, client.getTimeNs() + requestTimeout.toNanos(), result);
-        return result;
+        NodeRequest request = new NodeRequest(client, call);
+        return Failover.startRequest(client, retryPolicy, nodes.size(), requestNumber % nodes.size(), request)
+                .thenApply(_ -> request.requireSuccess());
     }
 
-    private void sendAttempt(
-            ChainClient client, Call call, int attemptNumber, long deadlineNs, CompletableFuture<JsonNode> result) {
-        NodeId node = nodes.get(attemptNumber % nodes.size());
-        client.failAfter(ATTEMPT_TIMEOUT, client.send(node, call))
-                .handle((reply, failure) -> {
-                    if (reply != null && reply.isSuccess()) {
-                        return result.complete(reply.parseBody());
-                    }
-                    if ((reply != null && !reply.isRetryable()) || client.getTimeNs() > deadlineNs) {
-                        throw new CommandException(
-                                call + " failed at " + node + ": " + (reply != null ? reply : failure));
-                    }
-                    client.schedule(
-                            POLL_INTERVAL.toNanos(),
-                            () -> sendAttempt(client, call, attemptNumber + 1, deadlineNs, result));
-                    return false;
-                })
-                .exceptionally(result::completeExceptionally);
+    private final class NodeRequest implements IdempotentRequest<Reply> {
+        private final ChainClient client;
+        private final Call call;
+        private @Nullable Attempt<Reply> lastAttempt;
+
+        NodeRequest(ChainClient client, Call call) {
+            this.client = client;
+            this.call = call;
+        }
+
+        @Override
+        public CompletableFuture<Reply> sendAttempt(int nodeIndex) {
+            return client.failAfter(ATTEMPT_TIMEOUT, client.send(nodes.get(nodeIndex), call));
+        }
+
+        @Override
+        public Decision handleAttempt(Attempt<Reply> attempt) {
+            lastAttempt = attempt;
+            return attempt.response() == null || attempt.response().isRetryable() ? Decision.RETRY : Decision.FINISH;
+        }
+
+        JsonNode requireSuccess() {
+            Attempt<Reply> attempt = Objects.requireNonNull(lastAttempt);
+            Reply reply = attempt.response();
+            if (reply == null || !reply.isSuccess()) {
+                throw new CommandException(call + " failed at " + nodes.get(attempt.nodeIndex()) + ": "
+                        + (reply != null ? reply : attempt.failure()));
+            }
+            return reply.parseBody();
+        }
     }
 }

@@ -3,6 +3,10 @@ package com.valmere.escrow.bench.load;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.ChainClient;
 import com.valmere.escrow.bench.chain.Reply;
+import com.valmere.escrow.client.failover.Attempt;
+import com.valmere.escrow.client.failover.Failover;
+import com.valmere.escrow.client.failover.IdempotentRequest;
+import com.valmere.escrow.client.failover.RetryPolicy;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.TillRequest;
@@ -13,9 +17,9 @@ import com.valmere.escrow.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,10 +28,12 @@ import tools.jackson.databind.JsonNode;
  * merely slow still answers other requests, and gets more time, so that repeats do not add to an overload.
  */
 public final class StoreEndpoint implements Endpoint {
-    private static final long MIN_HEDGE_DELAY_NS = Duration.ofMillis(100).toNanos();
-    private static final long MAX_HEDGE_DELAY_NS = Duration.ofSeconds(2).toNanos();
-    private static final long MIN_RETRY_DELAY_NS = Duration.ofMillis(2).toNanos();
-    private static final long MAX_RETRY_DELAY_NS = Duration.ofSeconds(1).toNanos();
+    private static final RetryPolicy.Delay HEDGE_DELAY =
+            new RetryPolicy.Delay(2, Duration.ofMillis(100), Duration.ofSeconds(2));
+    private static final RetryPolicy RETRY_POLICY = new RetryPolicy(
+            new RetryPolicy.Delay(10, Duration.ofMillis(2), Duration.ofSeconds(1)),
+            HEDGE_DELAY,
+            RetryPolicy.NO_TIMEOUT);
     private static final Duration LEADER_PROBE_INTERVAL = Duration.ofSeconds(2);
     private static final Call STATUS = Call.ofGet("/v1/status");
 
@@ -59,12 +65,12 @@ public final class StoreEndpoint implements Endpoint {
 
     @Override
     public CompletableFuture<Outcome> submit(TillRequest request) {
-        return new Submission(request, preferredReplica).start();
+        return new Submission(request).startAt(preferredReplica);
     }
 
     @Override
     public CompletableFuture<Outcome> resubmit(TillRequest request) {
-        return new Submission(request, getNextReplica(preferredReplica)).start();
+        return new Submission(request).startAt(preferredReplica % NodeId.REPLICA_COUNT + 1);
     }
 
     @Override
@@ -112,80 +118,65 @@ public final class StoreEndpoint implements Endpoint {
         });
     }
 
-    private static int getNextReplica(int replica) {
-        return replica % NodeId.REPLICA_COUNT + 1;
-    }
-
-    /** One request and its attempts. Only the latest attempt's failure or timeout starts another. */
-    private final class Submission {
+    /** One request and its attempts. A node's index is its replica number less 1. */
+    private final class Submission implements IdempotentRequest<Reply> {
         private final TillRequest request;
         private final OperationType type;
         private final Call call;
-        private final long startNs = client.getTimeNs();
-        private final CompletableFuture<Outcome> result = new CompletableFuture<>();
-        private int nextReplica;
-        private int attemptCount;
 
-        Submission(TillRequest request, int firstReplica) {
+        private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+
+        Submission(TillRequest request) {
             this.request = request;
             this.type = OperationType.of(request.operation());
             this.call = new Call("POST", type.getPath(), writer.encodeRequest(request), null);
-            this.nextReplica = firstReplica;
         }
 
-        CompletableFuture<Outcome> start() {
-            sendAttemptAfter(0);
+        CompletableFuture<Outcome> startAt(int replica) {
+            Failover.startRequest(client, RETRY_POLICY, NodeId.REPLICA_COUNT, replica - 1, this)
+                    .exceptionally(result::completeExceptionally);
             return result;
         }
 
-        private void sendAttemptAfter(int previousAttempt) {
-            if (previousAttempt != attemptCount || result.isDone() || isClosed) {
-                return;
-            }
-            int attempt = ++attemptCount;
-            int replica = nextReplica;
-            nextReplica = getNextReplica(replica);
-            client.send(NodeId.ofStore(store, replica), call)
-                    .handle((reply, _) -> handleReply(attempt, replica, reply))
-                    .exceptionally(result::completeExceptionally);
-            scheduleHedge(attempt, replica, client.getTimeNs());
+        @Override
+        public CompletableFuture<Reply> sendAttempt(int nodeIndex) {
+            return isClosed
+                    ? CompletableFuture.failedFuture(new CancellationException())
+                    : client.send(NodeId.ofStore(store, nodeIndex + 1), call);
         }
 
-        private void scheduleHedge(int attempt, int replica, long sentNs) {
-            long delayNs = Math.clamp(getElapsedNs() / 2, MIN_HEDGE_DELAY_NS, MAX_HEDGE_DELAY_NS);
-            client.schedule(delayNs, () -> {
-                long nowNs = client.getTimeNs();
-                if (nowNs - lastAnswerNsByReplica[replica] >= delayNs || nowNs - sentNs >= MAX_HEDGE_DELAY_NS) {
-                    sendAttemptAfter(attempt);
-                } else if (!result.isDone()) {
-                    scheduleHedge(attempt, replica, sentNs);
-                }
-            });
+        @Override
+        public boolean shouldHedge(int nodeIndex, long waitNs, long delayNs) {
+            return getSilenceNs(nodeIndex + 1) >= delayNs
+                    || waitNs >= HEDGE_DELAY.max().toNanos();
         }
 
-        private boolean handleReply(int attempt, int replica, @Nullable Reply reply) {
+        @Override
+        public Decision handleAttempt(Attempt<Reply> attempt) {
+            Reply reply = attempt.response();
             if (reply == null || reply.isRetryable()) {
-                client.schedule(
-                        Math.clamp(getElapsedNs() / 10, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS),
-                        () -> sendAttemptAfter(attempt));
-                return false;
+                return isClosed ? Decision.FINISH : Decision.RETRY;
             }
+            handleFinalReply(attempt, reply);
+            return Decision.FINISH;
+        }
+
+        private void handleFinalReply(Attempt<Reply> attempt, Reply reply) {
+            int replica = attempt.nodeIndex() + 1;
             lastAnswerNsByReplica[replica] = client.getTimeNs();
             Outcome outcome = parseOutcome(reply);
             if (!result.isDone()) {
                 if (reply.leaderReplica() != 0) {
                     preferredReplica = reply.leaderReplica();
-                } else if (attempt > 1
-                        && client.getTimeNs() - lastAnswerNsByReplica[preferredReplica] >= MIN_HEDGE_DELAY_NS) {
+                } else if (attempt.number() > 1
+                        && getSilenceNs(preferredReplica) >= HEDGE_DELAY.min().toNanos()) {
                     preferredReplica = replica;
                     probeLeader();
                 }
-                return result.complete(outcome);
-            }
-            if (!outcome.isSameAnswerAs(result.join())) {
+                result.complete(outcome);
+            } else if (!outcome.isSameAnswerAs(result.join())) {
                 errorListener.accept("store " + store + " gave two answers: " + result.join() + " and " + outcome);
             }
-            return false;
         }
 
         private Outcome parseOutcome(Reply reply) {
@@ -201,8 +192,8 @@ public final class StoreEndpoint implements Endpoint {
             return new Outcome(isReceipt, body, reply.isReplayed(), reply.hasWaitedForBorrow());
         }
 
-        private long getElapsedNs() {
-            return client.getTimeNs() - startNs;
+        private long getSilenceNs(int replica) {
+            return client.getTimeNs() - lastAnswerNsByReplica[replica];
         }
     }
 }
