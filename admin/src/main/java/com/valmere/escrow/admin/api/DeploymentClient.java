@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.deployment.Secrets;
 import com.valmere.escrow.admin.deployment.TokenName;
+import com.valmere.escrow.client.TillClient;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.NodeId.Role;
 import java.io.IOException;
@@ -65,6 +66,10 @@ public final class DeploymentClient implements AutoCloseable {
         return createClient(NodeId.ofStore(store, 1).getGroupMembers().stream()
                 .map(deployment::getNode)
                 .toList());
+    }
+
+    public TillClient createTillClient(int store, Duration timeout) {
+        return new TillClient(httpClient, createStoreClient(store).getUrls(), getTillToken(store), timeout);
     }
 
     public ApiClient createNodeClient(NodeId node) {

@@ -1,11 +1,15 @@
 package com.valmere.escrow.cli.demo;
 
-import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.audit.AuditReport;
+import com.valmere.escrow.client.Identity;
+import com.valmere.escrow.client.Line;
+import com.valmere.escrow.client.Operation;
+import com.valmere.escrow.client.Request;
+import com.valmere.escrow.client.Result;
+import com.valmere.escrow.client.TillClient;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.hub.outbox.Receiver;
@@ -19,9 +23,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import tools.jackson.databind.JsonNode;
 
 /** A store sells through a cut, on real processes. Every printed figure is read from the running chain. */
 public final class Demo {
@@ -31,6 +36,7 @@ public final class Demo {
     private static final int MILK_QUANTITY = 24;
     private static final int RECLAIMED_SALE_QUANTITY = 2;
     private static final List<Integer> CUT_STORES = List.of(1);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
     /** The default delay is 10 s, which would only make the viewer wait. */
     private static final long RECLAIM_DELAY_MS = 1_000;
@@ -40,8 +46,9 @@ public final class Demo {
     private final DeploymentClient client;
     private final StubSupplier supplier;
     private final HubClient hubs;
-    private final Till firstTill;
-    private final Till secondTill;
+    private final TillClient firstStore;
+    private final TillClient secondStore;
+    private long lastSequence;
 
     private Demo(Narrator narrator, LocalCluster cluster, DeploymentClient client, StubSupplier supplier) {
         this.narrator = narrator;
@@ -49,8 +56,8 @@ public final class Demo {
         this.client = client;
         this.supplier = supplier;
         hubs = client.createHubClient();
-        firstTill = new Till(client.createStoreClient(1), "1");
-        secondTill = new Till(client.createStoreClient(2), "1");
+        firstStore = client.createTillClient(1, REQUEST_TIMEOUT);
+        secondStore = client.createTillClient(2, REQUEST_TIMEOUT);
     }
 
     public static void runDemo(PrintWriter output) throws IOException {
@@ -100,8 +107,9 @@ public final class Demo {
                 "The goods join the store's slice: the units that it may sell without asking.");
         hubs.putItem(MILK_SKU, Map.of("name", "Whole milk"));
         hubs.waitForPropagation();
-        Map<String, ?> delivery = Map.of("lines", List.of(Till.createLine(MILK_SKU, MILK_QUANTITY)));
-        printExpectedResponse("Book the delivery", firstTill.postOperation("/v1/deliveries", delivery), 201);
+        printAcceptance(
+                "Book the delivery",
+                firstStore.submit(createIdentity(), Operation.Delivery.of(List.of(new Line(MILK_SKU, MILK_QUANTITY)))));
     }
 
     private void allocateStock() {
@@ -112,20 +120,20 @@ public final class Demo {
         hubs.adjustItem(SKU, Map.of("quantity", STOCK, "reason", "launch", "allocation", "even"), "launch");
         hubs.waitForPropagation();
         narrator.printResult(
-                "Store 1 holds " + firstTill.getSlice(SKU) + ", and store 2 holds " + secondTill.getSlice(SKU) + ".");
+                "Store 1 holds " + getSlice(firstStore) + ", and store 2 holds " + getSlice(secondStore) + ".");
     }
 
     private void sellWhileConnected() {
         narrator.beginStep(
                 "Sell one at store 1, and send the request twice",
                 "A sale is on two of the store's disks before its answer. A retry is harmless.");
-        Map<String, ?> sale = firstTill.createBody(Map.of("lines", List.of(Till.createLine(SKU, 1))));
-        for (int attempt = 0; attempt < 2; attempt++) {
-            ApiResponse response = firstTill.getApi().sendRequest("POST", "/v1/sales", sale);
-            boolean isReplayed =
-                    response.headers().firstValue("Idempotent-Replayed").isPresent();
-            narrator.printResult(describeResponse(response) + (isReplayed ? ", replayed" : ""));
-        }
+        Request sale = createSale(SKU, 1);
+        Result result = firstStore.submit(sale);
+        printAcceptance("First request", result);
+        narrator.requireThat(
+                "the second request has the same result",
+                firstStore.submit(sale).equals(result));
+        narrator.printResult("Second request: " + describeResult(result) + ", replayed");
         narrator.waitUntil("the hubs count one sale", () -> hubs.getItem(SKU).sold() == 1);
         printLedger();
     }
@@ -135,34 +143,32 @@ public final class Demo {
                 "Cut store 1 off",
                 "Its link now drops everything. It keeps selling, but only its slice. Unique\nactions are refused, and irreversible ones are queued.");
         cluster.getLinks().cutStores(CUT_STORES);
-        narrator.waitUntil("store 1 notices the cut", () -> isInMode(firstTill, "partitioned"));
-        printExpectedResponse(
-                "Sell all " + MILK_QUANTITY + " bottles", firstTill.sellItem(MILK_SKU, MILK_QUANTITY), 201);
-        long slice = firstTill.getSlice(SKU);
-        printExpectedResponse("Sell the whole slice of " + slice + " machines", firstTill.sellItem(SKU, slice), 201);
-        printExpectedResponse("Sell one more", firstTill.sellItem(SKU, 1), 409);
-        printExpectedResponse(
-                "Issue a gift card", firstTill.postOperation("/v1/gift-cards", Map.of("amount", 5_000)), 409);
+        narrator.waitUntil("store 1 notices the cut", () -> isInMode(1, "partitioned"));
+        printAcceptance(
+                "Sell all " + MILK_QUANTITY + " bottles", firstStore.submit(createSale(MILK_SKU, MILK_QUANTITY)));
+        long slice = getSlice(firstStore);
+        printAcceptance("Sell the whole slice of " + slice + " machines", firstStore.submit(createSale(SKU, slice)));
+        printRefusal("Sell one more", firstStore.submit(createSale(SKU, 1)));
+        printRefusal("Issue a gift card", firstStore.submit(createIdentity(), new Operation.GiftCardIssue(5_000)));
         supplier.setBehavior(_ ->
                 supplier.listCharges().isEmpty() ? StubSupplier.Behavior.LOSE_REPLY : StubSupplier.Behavior.ACCEPT);
-        printExpectedResponse(
+        printAcceptance(
                 "Charge a supplier",
-                firstTill.postOperation("/v1/supplier-charges", Map.of("supplier", "roastery", "amount", 90_000)),
-                202);
+                firstStore.submit(createIdentity(), new Operation.SupplierCharge("roastery", 90_000)));
     }
 
     private void sellReclaimedStock() {
         narrator.beginStep(
                 "Sell out store 2, and then sell " + RECLAIMED_SALE_QUANTITY + " more",
                 "The hubs cannot know that store 1 has sold its slice. So that no stock is\nstranded, they grant part of it again, up to the item's oversell limit.");
-        long slice = secondTill.getSlice(SKU);
-        printExpectedResponse("Sell the whole slice of " + slice, secondTill.sellItem(SKU, slice), 201);
+        long slice = getSlice(secondStore);
+        printAcceptance("Sell the whole slice of " + slice, secondStore.submit(createSale(SKU, slice)));
         narrator.waitUntil(
                 "store 1's slice may be reclaimed",
                 () -> hubs.api().getJson("/v1/stores/1").path("is_reclaimable").asBoolean());
         narrator.waitUntil(
                 "store 2 sells reclaimed stock",
-                () -> secondTill.sellItem(SKU, RECLAIMED_SALE_QUANTITY).isSuccess());
+                () -> secondStore.submit(createSale(SKU, RECLAIMED_SALE_QUANTITY)) instanceof Result.Accepted);
         narrator.printResult("Sold " + RECLAIMED_SALE_QUANTITY + " reclaimed units. The oversell limit is "
                 + hubs.getItem(SKU).oversellLimit() + ".");
     }
@@ -175,8 +181,7 @@ public final class Demo {
         cluster.getLinks().healStores(CUT_STORES);
         narrator.waitUntil(
                 "store 1 recovers",
-                () -> isInMode(firstTill, "connected")
-                        && !hubs.listCompensations().isEmpty());
+                () -> isInMode(1, "connected") && !hubs.listCompensations().isEmpty());
         printLedger();
         List<HubClient.Compensation> compensations = hubs.listCompensations();
         narrator.requireThat("there is one compensation", compensations.size() == 1);
@@ -213,19 +218,48 @@ public final class Demo {
                 "The ledger: " + item.sold() + " sold, " + item.onHand() + " on hand, " + item.debt() + " owed.");
     }
 
-    private void printExpectedResponse(String request, ApiResponse response, int expectedStatus) {
+    private Identity createIdentity() {
+        return new Identity("1", ++lastSequence);
+    }
+
+    private Request createSale(String sku, long quantity) {
+        return new Request(createIdentity(), Operation.Sale.of(List.of(new Line(sku, quantity))));
+    }
+
+    private static long getSlice(TillClient store) {
+        return store.findItemSlice(SKU).orElseThrow();
+    }
+
+    private void printAcceptance(String request, Result result) {
+        printExpectedResult(request, result, Result.Accepted.class);
+    }
+
+    private void printRefusal(String request, Result result) {
+        printExpectedResult(request, result, Result.Refused.class);
+    }
+
+    private void printExpectedResult(String request, Result result, Class<? extends Result> expectedType) {
         narrator.requireThat(
-                "'" + request + "' gets " + expectedStatus + ", but " + response, response.status() == expectedStatus);
-        narrator.printResult(request + ": " + describeResponse(response));
+                "'" + request + "' is " + expectedType.getSimpleName() + ", but got " + result,
+                expectedType.isInstance(result));
+        narrator.printResult(request + ": " + describeResult(result));
     }
 
-    private static String describeResponse(ApiResponse response) {
-        JsonNode body = response.parseJson();
-        String outcome = response.isSuccess() ? "at position " + body.path("position") : response.getProblemCode();
-        return response.status() + " " + outcome + " (" + body.path("mode").asString() + ")";
+    private static String describeResult(Result result) {
+        String description = switch (result) {
+            case Result.Accepted accepted ->
+                "accepted at position " + accepted.position() + " (" + accepted.mode() + ")";
+            case Result.Refused refused -> "refused, " + refused.code() + " (" + refused.mode() + ")";
+            default -> result.toString();
+        };
+        return description.toLowerCase(Locale.ROOT);
     }
 
-    private static boolean isInMode(Till till, String mode) {
-        return till.getApi().getJson("/v1/status").path("mode").asString().equals(mode);
+    private boolean isInMode(int store, String mode) {
+        return client.createStoreClient(store)
+                .getJson("/v1/status")
+                .path("mode")
+                .asString()
+                .equals(mode);
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.admin.api.ApiResponse;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -19,6 +18,7 @@ import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ class ArchiveTest {
     void auditFindsAnAlteredSaleAndPassesOnceTheArchiveIsRefilled(TestChain chain) throws IOException {
         String sku = chain.createItem(1_000);
         Till till = chain.createTill(1);
-        till.sellItem(sku, 5).requireSuccess();
+        till.sellItem(sku, 5);
         chain.waitUntilMerged(1);
         List<NodeId> node = List.of(NodeId.ofHub(2, 1));
         Path archive = getDataDirectory(chain, node.getFirst()).resolve("archive");
@@ -96,9 +96,9 @@ class ArchiveTest {
 
         ApiResponse retry = till.getApi().sendRequest("POST", "/v1/sales", firstSale);
         assertThat(retry.getProblemCode()).isEqualTo("identity_expired");
-        JsonNode secondSale = till.sellItem(sku, 893).requireSuccess();
+        JsonNode secondSale = till.postSale(sku, 893).requireSuccess();
         assertThat(secondSale.required("position").asLong()).isGreaterThan(firstPosition);
-        assertThat(till.sellItem(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");
+        assertThat(till.postSale(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");
         chain.waitUntilMerged(1);
         for (int hub : TestChain.HUBS) {
             assertThat(chain.getHub(hub)

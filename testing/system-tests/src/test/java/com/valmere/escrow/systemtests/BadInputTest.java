@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.ApiResponse;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
@@ -68,7 +68,7 @@ class BadInputTest {
         assertProblem(longBasket, longBasket.status(), "1000");
 
         assertThat(till.getSlice(sku)).isEqualTo(slice);
-        assertThat(till.sellItem(sku, 1).status())
+        assertThat(till.postSale(sku, 1).status())
                 .as("sequence 1 is still unused")
                 .isEqualTo(201);
     }

@@ -6,11 +6,11 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.ParallelTasks;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ class ClusterCommandTest {
             throws IOException {
         String sku = chain.createItem(1_000);
         Till till = chain.createTill(3);
-        long position = till.sellItem(sku, 1).requireSuccess().path("position").asLong();
+        long position = till.postSale(sku, 1).requireSuccess().path("position").asLong();
         NodeId node = NodeId.ofStore(3, 2);
         JsonNode before = getNodeStatus(chain, node.toString());
         ProcessHandle.of(before.path("pid").asLong()).orElseThrow().destroyForcibly();
@@ -86,7 +86,7 @@ class ClusterCommandTest {
         String sku = chain.createItem(1_000);
         chain.runCommand("cluster", "cut", "--hub", 1).requireSuccess();
         assertThat(chain.runCommand("cluster", "status").requireSuccess()).contains("cut: [hub-1] from all");
-        chain.createTill(1).sellItem(sku, 2).requireSuccess();
+        chain.createTill(1).sellItem(sku, 2);
         waitUntilAsserted(() -> assertThat(chain.getHub(2).getItem(sku).sold()).isEqualTo(2));
 
         chain.runCommand("cluster", "heal", "--hub", 1).requireSuccess();

@@ -5,13 +5,13 @@ import static com.valmere.escrow.systemtests.harness.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.DeploymentClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.browser.Browser;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.StartsChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,9 +89,9 @@ class ConsoleHttpsTest {
         client.createHubClient().putItem("milk", Map.of("name", "Whole milk"));
         client.createHubClient()
                 .adjustItem("milk", Map.of("quantity", 100, "reason", "launch", "allocation", "even"), "launch");
-        Till till = new Till(client.createStoreClient(1), "7");
-        till.sellItem("milk", 2).requireSuccess();
-        assertThat(till.sellItem("milk", 500).status()).isEqualTo(409);
+        Till till = new Till(client, 1, "7");
+        till.sellItem("milk", 2);
+        assertThat(till.postSale("milk", 500).status()).isEqualTo(409);
         till.postOperation("/v1/voids", Map.of("original", Map.of("till", "7", "sequence", 1)))
                 .requireSuccess();
         waits.waitUntilMerged(1);

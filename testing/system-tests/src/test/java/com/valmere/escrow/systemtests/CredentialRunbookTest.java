@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.valmere.escrow.admin.api.DeploymentClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CodeBlocks;
@@ -13,6 +12,7 @@ import com.valmere.escrow.systemtests.harness.RunbookHosts;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -65,7 +65,7 @@ class CredentialRunbookTest {
         client = new DeploymentClient(hosts.getOperatorDirectory());
         waitUntilAsserted(() -> assertThat(client.getDeployment().nodes()).allMatch(client::isConnected));
 
-        createTill().sellItem(SKU, 1).requireSuccess();
+        createTill().sellItem(SKU, 1);
         saleCount++;
 
         new ChainWaits(client).waitUntilMerged(1);
@@ -155,11 +155,11 @@ class CredentialRunbookTest {
     }
 
     private void assertTillTokenIsRefused() {
-        assertThat(createTill().sellItem(SKU, 1).status()).isEqualTo(401);
+        assertThat(createTill().postSale(SKU, 1).status()).isEqualTo(401);
     }
 
     private Till createTill() {
-        return new Till(client.createStoreClient(1), TestChain.createUniqueNumber());
+        return new Till(client, 1, TestChain.createUniqueNumber());
     }
 
     private static List<String> readCommands(String heading) {

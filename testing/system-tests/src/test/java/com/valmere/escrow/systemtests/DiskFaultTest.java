@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.NodeFaults;
+import com.valmere.escrow.systemtests.harness.Receipt;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Crashes and disk faults at store and hub nodes, while the tills of stores 1 and 2 sell. After each test, every hub
@@ -63,7 +63,7 @@ class DiskFaultTest {
 
     @AfterEach
     void assertEachSaleIsAtEveryHubOnce() {
-        List<JsonNode> sales = load.stopTills();
+        List<Receipt> sales = load.stopTills();
         STORES.forEach(chain::waitUntilMerged);
         Set<String> tillNames = tills.stream().map(Till::getName).collect(Collectors.toSet());
         for (int hub : TestChain.HUBS) {
@@ -71,10 +71,9 @@ class DiskFaultTest {
             assertThat(client.getItem(sku).sold()).isEqualTo(sales.size());
             assertThat(STORES.stream()
                             .flatMap(client::streamOperations)
-                            .filter(sale -> tillNames.contains(sale.path("till").asString()))
-                            .map(DiskFaultTest::describeSale))
-                    .containsExactlyInAnyOrderElementsOf(
-                            sales.stream().map(DiskFaultTest::describeSale).toList());
+                            .map(Receipt::parse)
+                            .filter(sale -> tillNames.contains(sale.till())))
+                    .containsExactlyInAnyOrderElementsOf(sales);
         }
         chain.assertCleanAudit();
     }
@@ -86,10 +85,7 @@ class DiskFaultTest {
         pauseNodes(paused);
         List<NodeId> successors = getLeaders();
         assertThat(successors).doesNotContainAnyElementsOf(paused);
-        // The load's tills may be waiting for the paused node, so another till shows that the store sells.
-        new Till(chain.getClient().createNodeClient(successors.getFirst()), otherSku)
-                .sellItem(otherSku, 1)
-                .requireSuccess();
+        chain.createTill(successors.getFirst().group()).sellItem(otherSku, 1);
         for (NodeId node : paused) {
             cluster.resumeNode(node);
         }
@@ -233,9 +229,5 @@ class DiskFaultTest {
         return node.getGroupMembers().stream()
                 .filter(peer -> !peer.equals(node))
                 .toList();
-    }
-
-    private static String describeSale(JsonNode sale) {
-        return sale.required("till") + "/" + sale.required("sequence") + "@" + sale.required("position");
     }
 }

@@ -77,9 +77,9 @@ class DistributionTest {
         assertThat(runProcess(demo).requireSuccess())
                 .containsSubsequence(
                         "replayed",
-                        "Sell all 24 bottles: 201",
-                        "409 insufficient_stock (partitioned)",
-                        "409 blocked_while_partitioned",
+                        "Sell all 24 bottles: accepted",
+                        "refused, insufficient_stock (partitioned)",
+                        "refused, blocked_while_partitioned",
                         "14 sold, 0 on hand, 2 owed",
                         "1 compensation: a backorder of 2 units",
                         "recorded 1 charge",

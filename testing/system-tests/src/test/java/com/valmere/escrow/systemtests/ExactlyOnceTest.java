@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.Receipt;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,22 +29,12 @@ class ExactlyOnceTest {
     private static final long AMPLE_STOCK = 10_000_000;
     private static final long SCARCE_STOCK = 90;
 
-    private record Sale(int store, String till, long sequence, long position) {
-        static Sale parse(JsonNode body) {
-            return new Sale(
-                    body.required("store").asInt(),
-                    body.required("till").asString(),
-                    body.required("sequence").asLong(),
-                    body.required("position").asLong());
-        }
-    }
-
     @Test
     void everyAcknowledgedSaleReachesEveryHubOnce(TestChain chain) throws IOException {
         String ampleSku = chain.createItem(AMPLE_STOCK);
         String scarceSku = chain.createItem(SCARCE_STOCK);
         List<JsonNode> scarceSales;
-        List<JsonNode> ampleSales;
+        List<Receipt> ampleSales;
         try (SalesLoad load =
                 new SalesLoad(STORES.stream().map(chain::createTill).toList(), ampleSku)) {
             load.waitForProgress();
@@ -65,8 +56,8 @@ class ExactlyOnceTest {
         chain.runCommand("cluster", "up").requireSuccess();
         STORES.forEach(chain::waitUntilMerged);
 
-        List<JsonNode> allSales = new ArrayList<>(ampleSales);
-        allSales.addAll(scarceSales);
+        List<Receipt> allSales = new ArrayList<>(ampleSales);
+        scarceSales.stream().map(Receipt::parse).forEach(allSales::add);
         for (int hub : TestChain.HUBS) {
             assertHistory(chain.getHub(hub), allSales);
             assertItem(chain.getHub(hub), ampleSku, AMPLE_STOCK, ampleSales.size());
@@ -86,7 +77,7 @@ class ExactlyOnceTest {
                 .forEach(node -> chain.runCommand("cluster", "start", node).requireSuccess());
         waitUntilAsserted(() -> assertThat(chain.getHubs().getStore(2).mode()).isEqualTo("partitioned"));
 
-        JsonNode sale = chain.createTill(2).sellItem(sku, 3).requireSuccess();
+        JsonNode sale = chain.createTill(2).postSale(sku, 3).requireSuccess();
         assertThat(sale.path("mode").asString()).isEqualTo("partitioned");
         assertThat(chain.getHubs().getItem(sku).sold()).isZero();
 
@@ -99,22 +90,21 @@ class ExactlyOnceTest {
         assertThat(slice).isPositive();
         List<JsonNode> sales = new ArrayList<>();
         for (long count = 0; count < slice; count++) {
-            sales.add(till.sellItem(sku, 1).requireSuccess());
+            sales.add(till.postSale(sku, 1).requireSuccess());
         }
-        ApiResponse refusal = till.sellItem(sku, 1);
+        ApiResponse refusal = till.postSale(sku, 1);
         assertThat(refusal.status()).isEqualTo(409);
         assertThat(refusal.getProblemCode()).isEqualTo("insufficient_stock");
         assertThat(refusal.parseJson().path("mode").asString()).isEqualTo("partitioned");
         return sales;
     }
 
-    private static void assertHistory(HubClient hub, List<JsonNode> acknowledgements) {
-        List<Sale> expected = acknowledgements.stream().map(Sale::parse).toList();
-        Set<String> tills = expected.stream().map(Sale::till).collect(Collectors.toSet());
+    private static void assertHistory(HubClient hub, List<Receipt> expected) {
+        Set<String> tills = expected.stream().map(Receipt::till).collect(Collectors.toSet());
         assertThat(STORES.stream()
                         .flatMap(hub::streamOperations)
-                        .map(Sale::parse)
-                        .filter(sale -> tills.contains(sale.till)))
+                        .map(Receipt::parse)
+                        .filter(sale -> tills.contains(sale.till())))
                 .containsExactlyInAnyOrderElementsOf(expected);
     }
 
@@ -125,10 +115,10 @@ class ExactlyOnceTest {
     }
 
     private static void assertReplayed(TestChain chain, JsonNode acknowledgement, String sku) {
-        Sale sale = Sale.parse(acknowledgement);
+        Receipt sale = Receipt.parse(acknowledgement);
         Map<String, ?> request =
-                Map.of("till", sale.till, "sequence", sale.sequence, "lines", List.of(Till.createLine(sku, 1)));
-        for (NodeId node : NodeId.ofStore(sale.store, 1).getGroupMembers()) {
+                Map.of("till", sale.till(), "sequence", sale.sequence(), "lines", List.of(Till.createLine(sku, 1)));
+        for (NodeId node : NodeId.ofStore(sale.store(), 1).getGroupMembers()) {
             ApiResponse replay = chain.getClient().createNodeClient(node).sendRequest("POST", "/v1/sales", request);
             assertThat(replay.parseJson()).isEqualTo(acknowledgement);
             assertThat(replay.headers().firstValue("Idempotent-Replayed")).contains("true");

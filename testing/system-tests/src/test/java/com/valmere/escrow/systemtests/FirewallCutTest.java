@@ -6,11 +6,11 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.Polling;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.systemtests.harness.NamespaceChain;
 import com.valmere.escrow.systemtests.harness.NamespaceChain.Answer;
 import com.valmere.escrow.systemtests.harness.NamespaceNetwork;
 import com.valmere.escrow.systemtests.harness.StartsChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

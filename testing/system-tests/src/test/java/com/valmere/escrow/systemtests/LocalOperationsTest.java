@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,10 +30,10 @@ class LocalOperationsTest {
                 .required("store")
                 .asInt();
         try (DeploymentClient client = chain.getCluster().openClient()) {
-            Till till = new Till(client.createStoreClient(store), "1");
+            Till till = new Till(client, store, "1");
             assertThat(till.getSlice(sku)).isPositive();
             chain.getLinks().cutStores(List.of(store));
-            till.sellItem(sku, 7).requireSuccess();
+            till.sellItem(sku, 7);
         }
         assertThat(chain.runCommand("store", "retire", "--store", store, "--timeout-s", 0)
                         .requireFailure(1))

@@ -24,7 +24,7 @@ class MonitoringTest {
 
     @Test
     void nodesExportEveryMetricThatTheAlertsTheDashboardAndTheManualName(TestChain chain) throws IOException {
-        chain.createTill(1).sellItem(chain.createItem(1_000), 1).requireSuccess();
+        chain.createTill(1).sellItem(chain.createItem(1_000), 1);
 
         String scrapes = scrapeNode(chain, NodeId.ofStore(1, 1)) + scrapeNode(chain, NodeId.ofHub(1, 1));
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.ApiClient;
 import com.valmere.escrow.admin.api.ApiResponse;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.systemtests.OpenApiChecker.Operation;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -4,13 +4,13 @@ import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.api.ApiResponse;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.localcluster.proxy.LinkEnd;
 import com.valmere.escrow.localcluster.proxy.LinkShape;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.api.HubClient.Compensation;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,7 @@ class RebalancingTest {
         List<CompletableFuture<ApiResponse>> sales;
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             sales = tills.stream()
-                    .map(till -> CompletableFuture.supplyAsync(() -> till.sellItem(sku, 1), executor))
+                    .map(till -> CompletableFuture.supplyAsync(() -> till.postSale(sku, 1), executor))
                     .toList();
         }
 
@@ -116,7 +116,7 @@ class RebalancingTest {
             hubs.adjustItem(sku, Map.of("quantity", -STOCK, "reason", "damaged"), "remove-" + sku);
         }
         for (String sku : List.of(reclaimed, strict, removed, recalled, rolling)) {
-            firstTill.sellItem(sku, SLICE).requireSuccess();
+            firstTill.sellItem(sku, SLICE);
         }
         assertRefused(firstTill, reclaimed, "insufficient_stock");
 
@@ -151,7 +151,7 @@ class RebalancingTest {
             assertThat(secondTill.getSlice(sku)).isEqualTo(STOCK);
         });
         chain.partitionStore(2);
-        secondTill.sellItem(sku, STOCK).requireSuccess();
+        secondTill.sellItem(sku, STOCK);
         waitUntilReclaimable(2);
         assertRefused(thirdTill, sku, "insufficient_stock");
     }
@@ -187,7 +187,7 @@ class RebalancingTest {
     /** A borrow may miss its deadline on a slow machine. That refuses the sale, but must never strand the units. */
     private static void sellWithRetries(Till till, String sku, long quantity) {
         waitUntilAsserted(() -> {
-            ApiResponse sale = till.sellItem(sku, quantity);
+            ApiResponse sale = till.postSale(sku, quantity);
             assertThat(sale.status()).as("%s", sale).isEqualTo(201);
         });
     }
@@ -198,7 +198,7 @@ class RebalancingTest {
     }
 
     private static void assertRefused(Till till, String sku, String expectedCode) {
-        ApiResponse sale = till.sellItem(sku, 1);
+        ApiResponse sale = till.postSale(sku, 1);
         assertThat(sale.getProblemCode()).as("%s", sale).isEqualTo(expectedCode);
     }
 

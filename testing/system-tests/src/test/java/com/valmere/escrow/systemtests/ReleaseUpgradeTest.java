@@ -7,7 +7,6 @@ import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.ApiResponse;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.localcluster.LocalCluster;
@@ -17,16 +16,17 @@ import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.PreviousRelease;
+import com.valmere.escrow.systemtests.harness.Receipt;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.StartsChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -107,7 +107,7 @@ class ReleaseUpgradeTest {
 
     @Test
     void hostsAreUpgradedOneByOneWhileTillsSell() throws IOException {
-        List<JsonNode> sales;
+        List<Receipt> sales;
         try (SalesLoad load = startSales()) {
             for (int hub : TestChain.HUBS) {
                 upgradeHost(List.of(NodeId.ofHub(hub, 1), NodeId.ofHub(hub, 2)), load);
@@ -131,7 +131,7 @@ class ReleaseUpgradeTest {
 
     @Test
     void stoppedChainStartsOnThisBuild() throws IOException {
-        List<JsonNode> sales;
+        List<Receipt> sales;
         try (SalesLoad load = startSales()) {
             load.waitForProgress();
             sales = load.stopTills();
@@ -169,9 +169,9 @@ class ReleaseUpgradeTest {
                 .sendRequest("PUT", "/v1/items/heater", Map.of("oversell_limit", 60))
                 .requireSuccess();
         partitionStores(List.of(2));
-        createTill(2).sellItem("heater", 2).requireSuccess();
+        createTill(2).sellItem("heater", 2);
         waitUntilAsserted(
-                () -> assertThat(createTill(1).sellItem("heater", 60).status()).isEqualTo(201));
+                () -> assertThat(createTill(1).postSale("heater", 60).status()).isEqualTo(201));
         reconnectStore(2);
         waitUntilAsserted(() -> assertThat(hubs.listCompensations()).hasSize(1));
         compensations = hubs.listCompensations();
@@ -180,14 +180,11 @@ class ReleaseUpgradeTest {
     private void recordPartitionedOperations() throws IOException {
         partitionStores(CUT_STORES);
         for (int store : CUT_STORES) {
-            createTill(store).sellItem("gouda", 250).requireSuccess();
+            createTill(store).sellItem("gouda", 250);
             postLine(store, "/v1/deliveries", "gouda", 1_000).requireSuccess();
             chargeSupplier(store);
             Till till = createTill(store);
-            ParallelTasks.runAll(
-                    Collections.nCopies(SNAPSHOT_SALE_COUNT, "salt"),
-                    32,
-                    sku -> till.sellItem(sku, 1).requireSuccess());
+            ParallelTasks.runAll(Collections.nCopies(SNAPSHOT_SALE_COUNT, "salt"), 32, sku -> till.sellItem(sku, 1));
         }
         createTill(3)
                 .postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
@@ -216,16 +213,15 @@ class ReleaseUpgradeTest {
         String sku = "item-" + TestChain.createUniqueNumber();
         runPreviousEscrow("import", "products", writeCsv("sku,name,unit,stock\n" + sku + ",Item,each,300\n"));
         waitUntilAsserted(
-                () -> assertThat(createTill(1).sellItem(sku, 300).status()).isEqualTo(201));
-        assertThat(createTill(1).sellItem(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");
+                () -> assertThat(createTill(1).postSale(sku, 300).status()).isEqualTo(201));
+        assertThat(createTill(1).postSale(sku, 1).getProblemCode()).isEqualTo("insufficient_stock");
     }
 
-    private void assertDataIsIntact(List<JsonNode> sales) {
+    private void assertDataIsIntact(List<Receipt> sales) {
         assertCleanAudit();
-        assertThat(STORES.stream().flatMap(hubs::streamOperations).map(ReleaseUpgradeTest::formatReceipt))
+        assertThat(STORES.stream().flatMap(hubs::streamOperations).map(Receipt::parse))
                 .doesNotHaveDuplicates()
-                .containsAll(
-                        sales.stream().map(ReleaseUpgradeTest::formatReceipt).toList());
+                .containsAll(sales);
         // Milk is also sold at version 2, which lowers the stores' records instead.
         assertThat(hubs.getItem("milk"))
                 .extracting(ItemDocument::onHand, item -> item.unlocated() + sumStockRecords("milk"))
@@ -259,9 +255,9 @@ class ReleaseUpgradeTest {
 
         partitionStores(List.of(3));
         Till till = createTill(3);
-        till.sellItem("gouda", 60_000).requireSuccess();
+        till.sellItem("gouda", 60_000);
         long shortQuantity = till.getSlice("heater") + 1;
-        assertThat(till.sellItem("heater", shortQuantity)
+        assertThat(till.postSale("heater", shortQuantity)
                         .parseJson()
                         .path("cause")
                         .asString())
@@ -346,7 +342,7 @@ class ReleaseUpgradeTest {
     }
 
     private Till createTill(int store) {
-        return new Till(client.createStoreClient(store), TestChain.createUniqueNumber());
+        return new Till(client, store, TestChain.createUniqueNumber());
     }
 
     private Map<String, ?> createCardPayment(long amount) {
@@ -355,12 +351,6 @@ class ReleaseUpgradeTest {
 
     private static List<?> createLines(String sku, long quantity) {
         return List.of(Till.createLine(sku, quantity));
-    }
-
-    private static String formatReceipt(JsonNode operation) {
-        return Stream.of("store", "till", "sequence", "position")
-                .map(field -> operation.required(field).asString())
-                .collect(Collectors.joining("/"));
     }
 
     private Path writeCsv(String text) throws IOException {

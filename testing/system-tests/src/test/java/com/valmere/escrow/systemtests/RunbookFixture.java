@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.runtime.NodeId;
@@ -15,6 +14,7 @@ import com.valmere.escrow.systemtests.harness.CodeBlocks;
 import com.valmere.escrow.systemtests.harness.RunbookHosts;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ abstract class RunbookFixture {
         killNodes(hostNames);
         hosts.runOnHosts(hostNames, "systemctl start escrow.target");
         waitUntilAsserted(() -> assertThat(deployment.nodes()).allMatch(client::isConnected));
-        stores.forEach(store -> createTill(store).sellItem(RESTART_SKU, 1).requireSuccess());
+        stores.forEach(store -> createTill(store).sellItem(RESTART_SKU, 1));
         stores.forEach(this::waitUntilMerged);
         assertThat(getHubs().getItem(RESTART_SKU).sold()).isEqualTo(expectedSoldCount);
     }
@@ -135,7 +135,7 @@ abstract class RunbookFixture {
     void removeDisksWithUnreportedSale(int store, long quantity, String outputDirectory) throws IOException {
         getHubs().waitForPropagation();
         hosts.runOnHosts(HUB_HOSTS, "systemctl stop escrow.target");
-        createTill(store).sellItem(SKU, quantity).requireSuccess();
+        createTill(store).sellItem(SKU, quantity);
         killNodes(getStoreHosts(store));
         hosts.runOnHosts(
                 getStoreHosts(store), "mkdir -p %1$s && mv /var/lib/escrow/data/* %1$s".formatted(outputDirectory));
@@ -167,7 +167,7 @@ abstract class RunbookFixture {
     }
 
     Till createTill(int store) {
-        return new Till(client.createStoreClient(store), TestChain.createUniqueNumber());
+        return new Till(client, store, TestChain.createUniqueNumber());
     }
 
     String readCertificateExpiry(NodeId node) {

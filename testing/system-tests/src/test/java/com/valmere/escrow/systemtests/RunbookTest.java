@@ -3,7 +3,6 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.runtime.NodeId;
@@ -11,6 +10,7 @@ import com.valmere.escrow.systemtests.harness.CodeBlocks;
 import com.valmere.escrow.systemtests.harness.RunbookHosts;
 import com.valmere.escrow.systemtests.harness.SalesLoad;
 import com.valmere.escrow.systemtests.harness.StartsChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -83,7 +83,7 @@ class RunbookTest extends RunbookFixture {
                 CodeBlocks.readSection("docs/security.md", "Revocation").getFirst());
         installFiles(HUB_HOSTS);
         waitForMode(1, "partitioned");
-        tillWithOldToken.sellItem(SKU, 1).requireSuccess();
+        tillWithOldToken.sellItem(SKU, 1);
 
         installFiles(STORE_1_HOSTS);
         waitUntilAsserted(() -> assertThat(tillWithOldToken
@@ -101,7 +101,7 @@ class RunbookTest extends RunbookFixture {
     @Order(4)
     void salesAfterTheHubsBackupComeBackFromTheStore() throws IOException {
         Till till = createTill(1);
-        till.sellItem(SCARCE_SKU, 5).requireSuccess();
+        till.sellItem(SCARCE_SKU, 5);
         waitUntilMerged(1);
         List<String> backedUpHosts = HUB_HOSTS.subList(0, 2);
         for (String host : backedUpHosts) {
@@ -115,8 +115,8 @@ class RunbookTest extends RunbookFixture {
                 "sku,name,unit,stock\ntea,Tea,each,90\ncoffee,Coffee,gram,9000\ncocoa,Cocoa,each,90\n");
         String importCommand = "escrow import products --dir chain new.csv";
         hosts.runAsOperator(importCommand);
-        till.sellItem("coffee", 250).requireSuccess();
-        till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU)).requireSuccess();
+        till.sellItem("coffee", 250);
+        till.sellItem(SCARCE_SKU, till.getSlice(SCARCE_SKU));
         till.postOperation("/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 120))
                 .requireSuccess();
         till.postOperation("/v1/supplier-charges", Map.of("supplier", "dairy", "amount", 900))
@@ -146,12 +146,12 @@ class RunbookTest extends RunbookFixture {
                 .containsExactly(expected.sold(), expected.onHand());
         assertThat(getHubs().getAccount(ACCOUNT).balance()).isEqualTo(380);
         assertThat(getHubs().getItem("tea").blocked()).isTrue();
-        assertThat(till.sellItem("tea", 1).getProblemCode()).isEqualTo("item_blocked");
+        assertThat(till.postSale("tea", 1).getProblemCode()).isEqualTo("item_blocked");
         waitUntilAsserted(() -> assertThat(getHubs().streamList("/v1/external-actions", "external_actions"))
                 .map(action -> action.path("state").asString())
                 .containsExactly("done"));
         assertThat(supplier.listCharges()).hasSize(1);
-        till.sellItem(SCARCE_SKU, 1).requireSuccess();
+        till.sellItem(SCARCE_SKU, 1);
         waitUntilMerged(1);
         assertThat(hosts.runAsOperator(restoreSteps.get(2))).contains("Audit passed");
     }
@@ -167,7 +167,7 @@ class RunbookTest extends RunbookFixture {
         formatAndStart(STORE_1_HOSTS);
         waitForMode(1, "connected");
 
-        createTill(1).sellItem(SCARCE_SKU, 1).requireSuccess();
+        createTill(1).sellItem(SCARCE_SKU, 1);
         waitUntilMerged(1);
         assertThat(getHubs().getItem(SCARCE_SKU).sold()).isEqualTo(expectedSoldCount);
     }
@@ -178,17 +178,17 @@ class RunbookTest extends RunbookFixture {
         long previousSoldCount = getHubs().getItem(SKU).sold();
         Till till = createTill(1);
         changeData(STORE_1_HOSTS, "cp -R /var/lib/escrow/data /var/lib/escrow/old");
-        till.sellItem(SKU, 1).requireSuccess();
+        till.sellItem(SKU, 1);
         waitUntilMerged(1);
         hosts.runOnHosts(HUB_HOSTS, "systemctl stop escrow.target");
-        till.sellItem(SKU, 10).requireSuccess();
+        till.sellItem(SKU, 10);
         changeData(
                 STORE_1_HOSTS,
                 "mkdir -p found && mv /var/lib/escrow/data/* found && mv /var/lib/escrow/old/* /var/lib/escrow/data\n"
                         + readRunbook("Move a whole store or all hubs")
                                 .getFirst()
                                 .strip());
-        till.sellItem(SKU, 100).requireSuccess();
+        till.sellItem(SKU, 100);
         hosts.runOnHosts(HUB_HOSTS, "systemctl start escrow.target");
         waitUntilAsserted(
                 () -> assertThat(Audit.auditHubs(getHubs(), Duration.ZERO).differences())
@@ -221,7 +221,7 @@ class RunbookTest extends RunbookFixture {
         long expectedSoldCount = getHubs().getItem(SKU).sold() + 21;
         Till till = createTill(1);
         hosts.destroyHost(firstLost);
-        till.sellItem(SKU, 20).requireSuccess();
+        till.sellItem(SKU, 20);
         hosts.destroyHost(secondLost);
         NodeId node = HUB_HOSTS.contains(survivor) ? NodeId.ofHub(3, 1) : NodeId.ofStore(1, 1);
         waitUntilAsserted(() -> assertThat(readReadinessStatus(node)).isEqualTo(503));
@@ -235,7 +235,7 @@ class RunbookTest extends RunbookFixture {
                 readDeployStep(START_STEP) + readRunbook("Replace a node").getFirst());
         hosts.runAsOperator(readRunbook(lastRunbook).get(lastStepIndex));
 
-        till.sellItem(SKU, 1).requireSuccess();
+        till.sellItem(SKU, 1);
         waitUntilMerged(1);
         assertThat(getHubs().getItem(SKU).sold()).isEqualTo(expectedSoldCount);
         hosts.runAsOperator("escrow audit --dir chain");
@@ -252,7 +252,7 @@ class RunbookTest extends RunbookFixture {
         waitForMode(2, "connected");
         getHubs().waitForPropagation();
         Till till = createTill(2);
-        till.sellItem(SKU, 3).requireSuccess();
+        till.sellItem(SKU, 3);
         restartAllNodes();
 
         hosts.runOnHosts(STORE_2_HOSTS, """
@@ -261,12 +261,12 @@ class RunbookTest extends RunbookFixture {
                 """);
         hosts.runOnHosts(
                 STORE_2_HOSTS, readRunbook("Move a whole store or all hubs").getFirst() + readDeployStep(START_STEP));
-        till.sellItem(SKU, 4).requireSuccess();
+        till.sellItem(SKU, 4);
         restartAllNodes();
 
         hosts.runAsOperator(readRunbook("Close a store").getFirst());
         assertThat(getHubs().getItem(SKU).sold()).isEqualTo(previousSoldCount + 7);
-        assertThat(till.sellItem(SKU, 1).isSuccess()).isFalse();
+        assertThat(till.postSale(SKU, 1).isSuccess()).isFalse();
         hosts.runOnHosts(STORE_2_HOSTS, "systemctl stop escrow.target");
     }
 
@@ -283,7 +283,7 @@ class RunbookTest extends RunbookFixture {
         formatAndStart(STORE_1_HOSTS);
         waitForMode(1, "connected");
 
-        createTill(1).sellItem(SKU, 1).requireSuccess();
+        createTill(1).sellItem(SKU, 1);
         waitUntilMerged(1);
         assertThat(getHubs().getItem(SKU).sold()).isEqualTo(expectedSoldCount);
         assertThat(hosts.runAsOperator("escrow audit --dir chain")).contains("Audit passed");

@@ -3,12 +3,12 @@ package com.valmere.escrow.systemtests;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.localcluster.supplier.StubSupplier;
 import com.valmere.escrow.localcluster.supplier.StubSupplier.Behavior;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -3,21 +3,18 @@ package com.valmere.escrow.systemtests.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.Polling;
-import com.valmere.escrow.admin.api.ApiResponse;
-import com.valmere.escrow.admin.api.Till;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import tools.jackson.databind.JsonNode;
 
 /** Tills that each sell single units of one well-stocked item in the background, and record the acknowledgements. */
 public final class SalesLoad implements AutoCloseable {
     private static final Duration SALE_INTERVAL = Duration.ofMillis(40);
     private static final int PROGRESS_SALE_COUNT = 5;
 
-    private final Queue<JsonNode> acknowledgements = new ConcurrentLinkedQueue<>();
+    private final Queue<Receipt> acknowledgements = new ConcurrentLinkedQueue<>();
     private final List<Till> tills;
     private final List<CompletableFuture<Void>> tillTasks;
     private volatile boolean isStopped;
@@ -40,8 +37,8 @@ public final class SalesLoad implements AutoCloseable {
         }
     }
 
-    /** Lets each till finish its sale, and returns the success bodies. Fails if any sale was refused. */
-    public List<JsonNode> stopTills() {
+    /** Lets each till finish its sale, and returns the receipts. Fails if any sale was refused. */
+    public List<Receipt> stopTills() {
         close();
         tillTasks.forEach(CompletableFuture::join);
         return List.copyOf(acknowledgements);
@@ -49,15 +46,13 @@ public final class SalesLoad implements AutoCloseable {
 
     private long countSales(Till till) {
         return acknowledgements.stream()
-                .filter(sale -> sale.path("till").asString().equals(till.getName()))
+                .filter(sale -> sale.till().equals(till.getName()))
                 .count();
     }
 
     private void sellUntilStopped(Till till, String sku) {
         while (!isStopped) {
-            ApiResponse response = till.sellItem(sku, 1);
-            assertThat(response.status()).as("%s", response).isEqualTo(201);
-            acknowledgements.add(response.parseJson());
+            acknowledgements.add(till.sellItem(sku, 1));
             Polling.sleep(SALE_INTERVAL);
         }
     }

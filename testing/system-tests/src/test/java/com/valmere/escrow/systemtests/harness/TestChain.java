@@ -3,7 +3,6 @@ package com.valmere.escrow.systemtests.harness;
 import com.valmere.escrow.admin.FileTrees;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
-import com.valmere.escrow.admin.api.Till;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.LocalLinks;
@@ -100,7 +99,7 @@ public final class TestChain implements AutoCloseable {
     }
 
     public Till createTill(int store) {
-        return new Till(client.createStoreClient(store), "till-" + createUniqueNumber());
+        return new Till(client, store, "till-" + createUniqueNumber());
     }
 
     /** Imports a new item, and returns its sku once the connected stores hold their slices. */
