@@ -55,7 +55,8 @@ public final class StubSupplier implements Closeable {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
         StubSupplier supplier = new StubSupplier(server, new ChargeRecord(recordFile), deduplicates);
         server.createContext("/", supplier::handleExchange);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.setExecutor(
+                Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()));
         server.start();
         return supplier;
     }

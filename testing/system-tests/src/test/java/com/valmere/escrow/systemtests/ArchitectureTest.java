@@ -1,5 +1,7 @@
 package com.valmere.escrow.systemtests;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,6 +71,15 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("io.microraft..impl..")
+                .check(CLASSES);
+    }
+
+    /** Virtual threads that wait for one class to load pin every carrier thread, and so can deadlock on few cores. */
+    @Test
+    void noClassStartsAVirtualThread() {
+        noClasses()
+                .should()
+                .callMethodWhere(target(nameMatching("ofVirtual|startVirtualThread|newVirtualThreadPerTaskExecutor")))
                 .check(CLASSES);
     }
 

@@ -75,7 +75,8 @@ class BenchCommandTest {
                             + " --warmup-s 0 --duration-s 1 --fetch-import --kill-after-s 0.3 --drivers 2 --dir "
                             + chain.getDirectory().root() + " --driver ";
             CompletableFuture<CommandResult> secondDriver = CompletableFuture.supplyAsync(
-                    () -> CommandResult.runEscrow((Object[]) (command + 2).split(" ", -1)), Thread::startVirtualThread);
+                    () -> CommandResult.runEscrow((Object[]) (command + 2).split(" ", -1)),
+                    Thread.ofPlatform().daemon()::start);
             Map<String, String> figures =
                     parseFigures(CommandResult.runEscrow((Object[]) (command + 1).split(" ", -1)));
 

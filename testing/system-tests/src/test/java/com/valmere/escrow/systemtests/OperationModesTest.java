@@ -304,6 +304,7 @@ class OperationModesTest {
 
     private static CompletableFuture<ApiResponse> postAsync(Till sender, Request request) {
         return CompletableFuture.supplyAsync(
-                () -> sender.postOperation(request.path(), request.fields()), Thread.ofVirtual()::start);
+                () -> sender.postOperation(request.path(), request.fields()),
+                Thread.ofPlatform().daemon()::start);
     }
 }

@@ -67,7 +67,8 @@ class RebalancingTest {
                 .toList();
 
         List<CompletableFuture<ApiResponse>> sales;
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor =
+                Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory())) {
             sales = tills.stream()
                     .map(till -> CompletableFuture.supplyAsync(() -> till.postSale(sku, 1), executor))
                     .toList();

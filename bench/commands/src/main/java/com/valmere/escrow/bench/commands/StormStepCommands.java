@@ -133,7 +133,8 @@ final class StormStepCommands {
             steps.restoreInventory();
             Window window = createWindow(run, heal.timeNs - load.time.warmup.toNanos(), load.time);
             CompletableFuture<?> fault = StormScenario.startStep(
-                    Thread::startVirtualThread, () -> steps.killLeaders(nodes, heal.timeNs + kill.delay.toNanos()));
+                    Thread.ofPlatform().daemon()::start,
+                    () -> steps.killLeaders(nodes, heal.timeNs + kill.delay.toNanos()));
 
             Figures figures = steps.runLoad(load.listStores(chain), window, load.scannedStoreCount);
             fault.join();

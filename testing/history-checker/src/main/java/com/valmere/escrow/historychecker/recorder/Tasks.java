@@ -12,9 +12,10 @@ import java.util.random.RandomGenerator;
 public final class Tasks {
     private Tasks() {}
 
-    /** Runs each task on its own virtual thread, waits for all, and rethrows a failure. */
+    /** Runs each task on its own thread, waits for all, and rethrows a failure. */
     public static void runConcurrently(List<? extends Runnable> tasks) {
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor =
+                Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory())) {
             CompletableFuture.allOf(tasks.stream()
                             .map(task -> CompletableFuture.runAsync(task, executor))
                             .toArray(CompletableFuture<?>[]::new))

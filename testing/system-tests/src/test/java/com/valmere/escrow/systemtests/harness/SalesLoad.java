@@ -22,7 +22,8 @@ public final class SalesLoad implements AutoCloseable {
     public SalesLoad(List<Till> tills, String sku) {
         this.tills = tills;
         tillTasks = tills.stream()
-                .map(till -> CompletableFuture.runAsync(() -> sellUntilStopped(till, sku), Thread.ofVirtual()::start))
+                .map(till -> CompletableFuture.runAsync(
+                        () -> sellUntilStopped(till, sku), Thread.ofPlatform().daemon()::start))
                 .toList();
     }
 
