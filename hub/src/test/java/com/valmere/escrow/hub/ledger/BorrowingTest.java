@@ -39,15 +39,8 @@ class BorrowingTest {
         long key = chain.importItem(0);
         chain.adjustStock(key, 600_060, "launch");
         chain.runUntilConverged();
-        chain.cutStore(first);
-        for (int i = 0; i < 30; i++) {
-            second.spend(key, 1);
-            chain.runUntilConverged();
-        }
-        first.spend(key, 100_000);
 
-        chain.healStore(first);
-        chain.runUntilConverged();
+        mergeLargeBacklog(key);
 
         assertThat(third.getSlice(key)).isEqualTo(100_000);
     }
@@ -56,22 +49,15 @@ class BorrowingTest {
     void aBacklogDoesNotMakeAnImportedItemLookScarce() {
         long key = chain.importItem(600_000);
         chain.runUntilConverged();
-        chain.cutStore(first);
-        for (int i = 0; i < 30; i++) {
-            second.spend(key, 1);
-            chain.runUntilConverged();
-        }
-        first.spend(key, 100_000);
 
-        chain.healStore(first);
-        chain.runUntilConverged();
+        mergeLargeBacklog(key);
 
         // The demand-weighted target of a store without sales. A scarce item has 49,997 units in all slices together.
         assertThat(third.getSlice(key)).isEqualTo(114_255);
     }
 
     @Test
-    void oneStoreSellsTheWholeStockWhereverItLies() {
+    void oneStoreSellsTheWholeStockWhicheverStoreHoldsIt() {
         long key = chain.addEvenlySplitItem(30);
 
         assertThat(chain.sellUnits(first, key, 31)).isFalse();
@@ -180,5 +166,17 @@ class BorrowingTest {
         chain.cutStore(first);
 
         assertThat(chain.sellUnits(second, key, 900)).isTrue();
+    }
+
+    /** The first store sells 100,000 units in a cut, while the second sells a few. */
+    private void mergeLargeBacklog(long key) {
+        chain.cutStore(first);
+        for (int i = 0; i < 30; i++) {
+            second.spend(key, 1);
+            chain.runUntilConverged();
+        }
+        first.spend(key, 100_000);
+        chain.healStore(first);
+        chain.runUntilConverged();
     }
 }

@@ -182,6 +182,13 @@ abstract class ChainFixture {
         return code;
     }
 
+    /** Returns the new card's code. */
+    String issueGiftCard(int store, long amount) {
+        return postOperation(store, "/v1/gift-cards", Map.of("amount", amount))
+                .get("code")
+                .asString();
+    }
+
     JsonNode postOperation(int store, String path, Map<String, ?> fields) {
         return client.await(createWrite(store, path, fields));
     }

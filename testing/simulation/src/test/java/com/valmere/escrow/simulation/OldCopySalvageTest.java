@@ -64,13 +64,7 @@ class OldCopySalvageTest extends SalvageFixture {
 
     @Test
     void stockAndAGiftCardThatBothBranchesSpentAreCompensated() throws IOException {
-        Map<String, ?> payment = Map.of(
-                "code",
-                postOperation(1, "/v1/gift-cards", Map.of("amount", 100))
-                        .get("code")
-                        .asString(),
-                "amount",
-                70);
+        Map<String, ?> payment = Map.of("code", issueGiftCard(1, 100), "amount", 70);
         simulator.runFor(UPLOAD_TIME_MS);
         forkStore(
                 () -> postOperation(1, "/v1/sales", Map.of("lines", createLines(9_000), "gift_card", payment)),

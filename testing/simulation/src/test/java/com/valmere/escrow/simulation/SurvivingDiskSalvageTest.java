@@ -170,13 +170,7 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
 
     @Test
     void aFenceKeepsAGiftCardFromOtherStoresUntilTheMerge() {
-        Map<String, ?> payment = Map.of(
-                "code",
-                postOperation(1, "/v1/gift-cards", Map.of("amount", 100))
-                        .get("code")
-                        .asString(),
-                "amount",
-                70);
+        Map<String, ?> payment = Map.of("code", issueGiftCard(1, 100), "amount", 70);
         blockReports();
         postOperation(1, "/v1/sales", Map.of("lines", createLines(1), "gift_card", payment));
 

@@ -3,7 +3,6 @@ package com.valmere.escrow.bench.commands;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.bench.chain.Call;
 import com.valmere.escrow.bench.chain.Chain;
-import com.valmere.escrow.bench.chain.Hosts;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.scenario.Figures;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -68,7 +66,7 @@ final class FlashSaleCommand extends ScenarioCommand {
     @ArgGroup(exclusive = false)
     private @Nullable ScheduleOptions schedule;
 
-    private static final class ScheduleOptions {
+    private static final class ScheduleOptions extends StepCommand.CutOption {
         @Option(
                 names = "--start-at",
                 paramLabel = "UNIX_SECONDS",
@@ -77,14 +75,6 @@ final class FlashSaleCommand extends ScenarioCommand {
                 description =
                         "For one round on a chain whose links you cut: when the sale starts. Cut --cut-after-s later, and heal 5 s after the end.")
         long startNs;
-
-        @Option(
-                names = "--cut-hosts",
-                paramLabel = "HOST",
-                split = ",",
-                required = true,
-                description = "The store hosts that you cut off from the hubs.")
-        Set<String> cutHosts;
     }
 
     @Mixin
@@ -113,7 +103,6 @@ final class FlashSaleCommand extends ScenarioCommand {
         if (rounds.size() != 1 || !(chain instanceof ProcessChain processes)) {
             throw new CommandException("--start-at needs a chain of real processes, and --rounds with one round");
         }
-        return new FlashSaleScenario.Schedule(
-                schedule.startNs, new Hosts(processes.getDeployment()).listStoresOn(schedule.cutHosts));
+        return new FlashSaleScenario.Schedule(schedule.startNs, schedule.listStores(processes));
     }
 }

@@ -95,8 +95,8 @@ abstract class StepCommand extends ScenarioCommand {
         long timeNs;
     }
 
-    /** The option of the scenarios whose links something else cuts. */
-    static final class CutOption {
+    /** The option of the scenarios whose links an external tool cuts. */
+    static class CutOption {
         @Option(
                 names = "--cut-hosts",
                 paramLabel = "HOST",
