@@ -14,9 +14,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Bounds what the directory costs a store. {@code -Ddirectory.accounts=12000000} prints the full chain's figures. */
+/** Bounds what the allowance table costs a store. {@code -Dallowances.accounts=12000000} prints the full chain's figures. */
 class AllowanceCostTest {
-    private static final int ACCOUNT_COUNT = Integer.getInteger("directory.accounts", 200_000);
+    private static final int ACCOUNT_COUNT = Integer.getInteger("allowances.accounts", 200_000);
     private static final int SHARD_COUNT = 8;
     private static final int PHASE_SECONDS = 300;
     private static final NodeId GATEWAY = NodeId.ofHub(1, 1);
