@@ -179,6 +179,11 @@ final class HostCommand {
             },
             footer = "  escrow host promote --dir /var/lib/escrow --host s4a --node store-4-1")
     static final class Promote extends HostSubcommand {
+        @Option(
+                names = "--accept-incomplete-archive",
+                description = "Also promote a hub node that had not finished copying the archive from its peers.")
+        private boolean acceptsIncompleteArchive;
+
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
             if (nodes.stream()
@@ -189,7 +194,7 @@ final class HostCommand {
                 throw createUsageError(
                         "A store or a shard can have only one source. Name the surviving node with --node.");
             }
-            openProcesses().promoteNodes(nodes);
+            openProcesses().promoteNodes(nodes, acceptsIncompleteArchive);
             printResult("Promoted", nodes);
         }
     }

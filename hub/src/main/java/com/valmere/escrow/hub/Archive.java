@@ -56,6 +56,11 @@ public final class Archive {
                         () -> handler.prepareHandler(request).handleRequest(request))));
     }
 
+    /** Returns whether the node started with an empty disk, and still lacks a part of its peers' history. */
+    boolean isRefilling() {
+        return service.isRefilling();
+    }
+
     /** Returns this hub's archived position by store. Never fails: a store whose node is down is absent. */
     public CompletableFuture<Int2LongMap> getArchivedPositions() {
         return Futures.callOnLoop(archiveLoop, ledgerLoop, service::getArchivedPositions);

@@ -49,6 +49,7 @@ final class ArchiveService {
     private final ReversalScanner reversals;
     private final DiscrepancyEndpoint discrepancyEndpoint;
     private final RecoveryService recovery;
+    private final ArchiveRefill refill;
 
     private ArchiveService(NodeContext context, LedgerBridge ledger) throws IOException {
         storage = new ArchiveStorage(context);
@@ -74,6 +75,8 @@ final class ArchiveService {
         new Pruner(context, ledger, storage).start();
         reversals = new ReversalScanner(context, storage, client, barrier, deleter::getRevision);
         reversals.start();
+        refill = new ArchiveRefill(context, storage, rpc);
+        refill.start();
         rpc.serve(this::handleRequest);
     }
 
@@ -94,6 +97,11 @@ final class ArchiveService {
         discrepancyEndpoint.registerRoutes(routes);
     }
 
+    /** Thread-safe. */
+    boolean isRefilling() {
+        return refill.isRefilling();
+    }
+
     CompletableFuture<Int2LongMap> getArchivedPositions() {
         return client.getArchivedPositions();
     }
@@ -105,7 +113,8 @@ final class ArchiveService {
                 reader.readOperations(request.getReadOperations()).thenApply(response::setRendered);
             case READ_FEED -> feedReader.readPart(request.getReadFeed()).thenApply(response::setFeedPart);
             case GET_POSITIONS ->
-                CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores())));
+                CompletableFuture.completedFuture(response.setPositions(storage.getPositions(storage.getStores()))
+                        .setIsRefilling(isRefilling()));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
             case REBUILD_STORE -> recovery.rebuildStore(request).thenApply(response::setRendered);
             case GET_SALVAGE_STATUS ->

@@ -56,6 +56,7 @@ public final class HubNode implements Node {
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
         AllowancePublisher allowances = AllowancePublisher.start(context, archiveContext, ledger);
+        ArchiveRefill.writeMarkerIfEmpty(context);
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
@@ -112,7 +113,7 @@ public final class HubNode implements Node {
 
     @Override
     public boolean isReady() {
-        return replica.isReady() && replica.hasQuorum();
+        return replica.isReady() && replica.hasQuorum() && !archive.isRefilling();
     }
 
     @Override

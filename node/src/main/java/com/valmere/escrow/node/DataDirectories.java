@@ -1,6 +1,7 @@
 package com.valmere.escrow.node;
 
 import com.valmere.escrow.allowances.AllowanceReplica;
+import com.valmere.escrow.hub.ArchiveRefill;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.replication.gate.DiskTrust;
@@ -43,7 +44,16 @@ public final class DataDirectories {
 
     /** Lets a node's peers refill from its data directory alone: see {@link RaftReplicaFactory#promoteDisk}. */
     public static void promoteDirectory(Path configFile) throws IOException {
-        markTrusted(configFile, RaftReplicaFactory::promoteDisk);
+        markTrusted(configFile, (disk, id) -> {
+            RaftReplicaFactory.promoteDisk(disk, id);
+            ArchiveRefill.deleteMarker(disk);
+        });
+    }
+
+    /** Returns whether the node is a hub's that stopped before it had copied its peers' archive. */
+    public static boolean hasIncompleteArchive(Path configFile) throws IOException {
+        Path directory = Path.of(NodeConfig.read(configFile).dataDirectory());
+        return Files.isDirectory(directory) && ArchiveRefill.hasMarker(LocalDisk.open(directory));
     }
 
     private static void markTrusted(Path configFile, TrustWriter trustWriter) throws IOException {

@@ -64,7 +64,14 @@ public final class NodeProcesses {
     }
 
     /** Makes each of the stopped {@code nodes} the source of its group. */
-    public void promoteNodes(List<NodePlacement> nodes) throws IOException {
+    public void promoteNodes(List<NodePlacement> nodes, boolean acceptsIncompleteArchive) throws IOException {
+        for (NodePlacement node : nodes) {
+            if (!acceptsIncompleteArchive && DataDirectories.hasIncompleteArchive(directory.getConfigFile(node.id()))) {
+                throw new CommandException(
+                        "cannot promote " + node.id() + ": it had not finished copying the archive from its peers."
+                                + " Restore the hubs from a backup, or add --accept-incomplete-archive to lose the history that only backups have.");
+            }
+        }
         for (NodePlacement node : nodes) {
             DataDirectories.promoteDirectory(directory.getConfigFile(node.id()));
         }

@@ -178,6 +178,20 @@ class NodeProcessTest {
     }
 
     @Test
+    void refusesToPromoteAnIncompleteArchiveUnlessItIsAccepted() throws IOException {
+        NodePlacement node = directory.readDeployment().getNode(NodeId.ofHub(2, 1));
+        DataDirectories.formatDirectory(directory.getConfigFile(node.id()));
+        Path marker = Files.createFile(directory.getDataDirectory(node).resolve("archive-refilling"));
+        NodeProcesses processes = new NodeProcesses(directory);
+
+        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), false))
+                .hasMessageContaining("had not finished copying the archive");
+        // The next check, which a directory that has never run cannot pass.
+        assertThatThrownBy(() -> processes.promoteNodes(List.of(node), true)).hasMessageEndingWith("has no entry");
+        assertThat(marker).exists();
+    }
+
+    @Test
     void closesItsDataDirectoryToOtherUsers() throws IOException {
         assertThat(Files.getPosixFilePermissions(Path.of(config.dataDirectory())))
                 .isEqualTo(PosixFilePermissions.fromString("rwx------"));

@@ -3,12 +3,16 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.wire.CountChanges;
 import com.valmere.escrow.hub.wire.MergeCommit;
 import com.valmere.escrow.hub.wire.MergeRecord;
+import com.valmere.escrow.hub.wire.MergedIdentities;
 import com.valmere.escrow.hub.wire.MergedOperations;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
+import com.valmere.escrow.protocol.block.RangeSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -18,6 +22,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * One shard's {@link MergeRecord}s of one store, replayed. They are the exceptions to the rule that the shard has merged
@@ -27,30 +33,42 @@ final class MergeExceptions {
     /** The fingerprint at a position without an operation. */
     static final long NO_OPERATION = 0;
 
+    private record KnownIdentities(long afterPosition, IdentitySet identities) {}
+
     /** Where the history and {@link #provenByPosition} together are known to be what the shard has merged. */
-    private final PositionRanges provenRanges = new PositionRanges();
+    private final RangeSet provenRanges = new RangeSet();
 
     private final Long2LongOpenHashMap provenByPosition = new Long2LongOpenHashMap();
     private final Long2LongSortedMap assumedByPosition = new Long2LongAVLTreeMap();
     private final List<MergedOperations> unpositioned = new ArrayList<>();
     private final Long2IntOpenHashMap addedCountByFingerprint = new Long2IntOpenHashMap();
     private final Map<Long, RecordedOperation> supersededByFingerprint = new LinkedHashMap<>();
+    private final NavigableMap<Long, KnownIdentities> identitiesByLastPosition = new TreeMap<>();
     private final List<CountChanges> uncommittedParts = new ArrayList<>();
+    private boolean hasHistoryChanged;
     private boolean hasUncommittedChanges;
     private boolean hasUncommittedDeletions;
 
     void applyRecord(MergeRecord record) throws MalformedBlockException {
         switch (record.getKindCase()) {
             case PROVEN -> addProven(record.getProven());
-            case ASSUMED -> forEachEntry(record.getAssumed(), this::addAssumed);
+            case ASSUMED -> addAssumed(record.getAssumed());
             case ASSUMED_UNPOSITIONED -> addUnpositioned(record.getAssumedUnpositioned());
             case DELETED -> forEachEntry(record.getDeleted(), this::addDeleted);
             case SUPERSEDED_BLOCK ->
                 new BlockDecoder(Block.parse(record.getSupersededBlock())).forEachRemaining(this::addSuperseded);
             case COUNT_CHANGES -> uncommittedParts.add(record.getCountChanges());
             case COMMIT -> applyCommit(record.getCommit());
+            case IDENTITIES -> addIdentities(record.getIdentities());
             case KIND_NOT_SET -> throw new IllegalArgumentException("the merge record has an unknown kind");
         }
+    }
+
+    /** A proof lists only the differences from the history of its time. */
+    void markHistoryChanged() {
+        hasHistoryChanged = true;
+        hasUncommittedChanges = true;
+        provenRanges.clear();
     }
 
     /** Returns whether the last rebuild worked with other exceptions, so that its balances may be wrong anywhere. */
@@ -63,7 +81,22 @@ final class MergeExceptions {
         return hasUncommittedDeletions;
     }
 
-    boolean hasException(long position) {
+    /** Returns whether the shard has something else than {@code recorded} at its position, or counts it by fingerprint. */
+    boolean hasException(RecordedOperation recorded) {
+        return hasEntry(recorded.position())
+                || isDisproven(recorded.position(), recorded.request().identity());
+    }
+
+    private boolean isDisproven(long position, Identity identity) {
+        Map.Entry<Long, KnownIdentities> known = identitiesByLastPosition.ceilingEntry(position);
+        return hasHistoryChanged
+                && known != null
+                && known.getValue().afterPosition() < position
+                && !provenRanges.contains(position)
+                && !known.getValue().identities().mayContain(identity);
+    }
+
+    private boolean hasEntry(long position) {
         return provenByPosition.containsKey(position) || assumedByPosition.containsKey(position);
     }
 
@@ -94,10 +127,12 @@ final class MergeExceptions {
     /** The first proof of a position stays: a rebuild may have merged a history that was joined from two branches. */
     private void addProven(MergedOperations proof) {
         forEachEntry(proof, (position, fingerprint) -> {
-            if (!provenRanges.containsPosition(position)) {
+            if (!provenRanges.contains(position)) {
                 putProven(position, fingerprint);
             }
         });
+        // It may overrule isDisproven.
+        hasUncommittedChanges |= hasHistoryChanged && !isDecided(proof);
         provenRanges.addRange(proof.getAfterPosition(), proof.getLastPosition());
         Long2LongSortedMap replaced =
                 assumedByPosition.subMap(proof.getAfterPosition() + 1, proof.getLastPosition() + 1);
@@ -111,11 +146,26 @@ final class MergeExceptions {
         provenByPosition.putIfAbsent(position, fingerprint);
     }
 
+    private void addIdentities(MergedIdentities record) throws MalformedBlockException {
+        identitiesByLastPosition.put(
+                record.getLastPosition(),
+                new KnownIdentities(record.getAfterPosition(), IdentitySet.parse(record.getIdentities())));
+    }
+
+    private void addAssumed(MergedOperations operations) {
+        for (int index = 0; index < operations.getPositionsCount(); index++) {
+            long position = operations.getPositions(index);
+            boolean isDisproven = index < operations.getTillsCount()
+                    && isDisproven(position, new Identity(operations.getTills(index), operations.getSequences(index)));
+            addAssumed(position, isDisproven ? NO_OPERATION : operations.getFingerprints(index));
+        }
+    }
+
     private void addAssumed(long position, long fingerprint) {
-        boolean isNew = !hasException(position)
+        boolean isNew = !hasEntry(position)
                 || (fingerprint != NO_OPERATION
                         && assumedByPosition.getOrDefault(position, fingerprint) == NO_OPERATION);
-        if (isNew && !provenRanges.containsPosition(position) && !wasAdded(fingerprint)) {
+        if (isNew && !provenRanges.contains(position) && !wasAdded(fingerprint)) {
             assumedByPosition.put(position, fingerprint);
             hasUncommittedChanges = true;
         }
@@ -146,7 +196,7 @@ final class MergeExceptions {
     private void addDeleted(long position, long fingerprint) {
         hasUncommittedDeletions = true;
         hasUncommittedChanges = true;
-        if (provenRanges.containsPosition(position)) {
+        if (provenRanges.contains(position)) {
             putProven(position, fingerprint);
         }
     }
@@ -163,9 +213,9 @@ final class MergeExceptions {
                 addedCountByFingerprint.addTo(part.getFingerprints(index), part.getChanges(index));
             }
         }
-        // A proof lists only the differences from the history of its time.
+
         if (commit.getIsHistoryChanged()) {
-            provenRanges.clear();
+            markHistoryChanged();
         }
         uncommittedParts.clear();
         hasUncommittedChanges = false;

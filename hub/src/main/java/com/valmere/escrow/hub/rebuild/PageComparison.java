@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.IdentitySet;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -34,8 +35,13 @@ final class PageComparison {
     private final LongSet archivedFingerprints = new LongOpenHashSet();
     private final List<RecordedOperation> supersededOperations = new ArrayList<>();
     private final Set<TillRequest> missingRequests = new HashSet<>();
-    private final List<BlockHeader> prunedHeaders = new ArrayList<>();
+    private final IdentitySet prunedHistory = new IdentitySet();
     private final List<Identity> prunedIdentities = new ArrayList<>();
+
+    private long prunedPosition;
+
+    /** Release 0.1.0 kept only each till's highest pruned sequence, which says nothing about a later position. */
+    private long maxPrunedPosition;
 
     PageComparison(DecodedPage page, ArchiveStorage storage, List<Extent> extents) throws IOException {
         Set<Identity> identities = page.operations().stream()
@@ -46,9 +52,12 @@ final class PageComparison {
             BlockHeader header = storage.readHeader(extent);
             boolean overlapsPage = extent.afterPosition() < range.getLastPosition()
                     && extent.lastPosition() > range.getAfterPosition();
-            if (header.getIsPruned()) {
-                prunedHeaders.add(header);
-            } else if (overlapsPage || identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+            prunedPosition = header.getIsPruned() ? extent.lastPosition() : prunedPosition;
+            boolean mayShareIdentity = identities.stream().anyMatch(identity -> Block.mayContain(header, identity));
+            if (header.getIsPruned() && mayShareIdentity) {
+                prunedHistory.addHeader(header);
+                maxPrunedPosition = header.hasPrunedIdentities() ? Long.MAX_VALUE : header.getLastPosition();
+            } else if (overlapsPage || mayShareIdentity) {
                 storage.openExtent(extent, 0).forEachRemaining(archived -> addArchived(archived, range, identities));
             }
         }
@@ -65,13 +74,9 @@ final class PageComparison {
         return supersededOperations;
     }
 
-    /** Returns the history's operations at the page's positions. */
+    /** Returns the history's operations at the page's positions. The page's own stand for the pruned ones. */
     List<RecordedOperation> getArchivedInRange() {
         return archivedInRange;
-    }
-
-    long getPrunedPosition() {
-        return prunedHeaders.isEmpty() ? 0 : prunedHeaders.getLast().getLastPosition();
     }
 
     /** Returns the page's operations that cannot be compared, because pruned history may have held them. */
@@ -127,10 +132,11 @@ final class PageComparison {
             }
             return;
         }
-        if (prunedHeaders.stream()
-                .anyMatch(pruned -> recorded.position() <= pruned.getLastPosition()
-                        && Block.mayContain(pruned, recorded.request().identity()))) {
+        if (recorded.position() <= maxPrunedPosition && prunedHistory.mayContain(request.identity())) {
             prunedIdentities.add(request.identity());
+            if (recorded.position() <= prunedPosition) {
+                archivedInRange.add(recorded);
+            }
         } else if (missingRequests.add(request)) {
             missingOperations.add(recorded);
         }

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedOperations;
 import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.EventStamp;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,8 +22,7 @@ import java.util.stream.Stream;
 record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparison) {
     /** Blocking. */
     Optional<MergeRecord> createRecord(ArchivedHistory history) throws IOException {
-        long afterPosition = LongStream.of(range.getAfterPosition(), comparison.getPrunedPosition())
-                .reduce(page.header().getAfterPosition(), Math::max);
+        long afterPosition = Math.max(range.getAfterPosition(), page.header().getAfterPosition());
         if (afterPosition >= getLastPosition()) {
             return Optional.empty();
         }
@@ -41,8 +41,9 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                 .toList();
         return Optional.of(listDifferences(Math.max(afterPosition, findUncertainStart(history)), merged))
                 .filter(differences -> differences.getPositionsCount() > 0)
-                .map(differences ->
-                        MergeRecord.newBuilder().setAssumed(differences).build());
+                .map(differences -> MergeRecord.newBuilder()
+                        .setAssumed(addIdentities(differences))
+                        .build());
     }
 
     /** Returns a position through which the history is this log, or 0. Blocking. */
@@ -86,6 +87,19 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                 .addAllPositions(mergedByPosition.keySet())
                 .addAllFingerprints(mergedByPosition.values())
                 .build();
+    }
+
+    private MergedOperations.Builder addIdentities(MergedOperations differences) {
+        Map<Long, Identity> identityByPosition = page.operations().stream()
+                .collect(Collectors.toMap(
+                        RecordedOperation::position,
+                        recorded -> recorded.request().identity()));
+        MergedOperations.Builder builder = differences.toBuilder();
+        for (long position : differences.getPositionsList()) {
+            Identity identity = identityByPosition.getOrDefault(position, new Identity("", 0));
+            builder.addTills(identity.till()).addSequences(identity.sequence());
+        }
+        return builder;
     }
 
     private Map<Long, Long> mapFingerprints(long afterPosition, List<RecordedOperation> operations) {

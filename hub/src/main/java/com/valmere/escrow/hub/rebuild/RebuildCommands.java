@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Derives each shard's {@link RebuildStore} command from a store's archived history. Blocking; used once. */
 final class RebuildCommands {
@@ -80,15 +79,15 @@ final class RebuildCommands {
                 .setDigest(digests.computeDigest(wholeRange, extents))
                 .setLastOperation(history.findLastOperation(0, history.getPosition()))
                 .build();
-        return IntStream.range(0, shards.size())
-                .mapToObj(index -> reconcilers
-                        .get(index)
-                        .finishRebuild(
-                                RebuildStore.newBuilder()
-                                        .setRestartPoint(fullRestartPoint)
-                                        .setHasOtherBranch(otherBranchIndexes.get(index)),
-                                mergedHistory))
-                .toList();
+        RangeIdentities identities = new RangeIdentities(history);
+        List<ShardReconciler.Result> results = new ArrayList<>();
+        for (int index = 0; index < shards.size(); index++) {
+            RebuildStore.Builder command = RebuildStore.newBuilder()
+                    .setRestartPoint(fullRestartPoint)
+                    .setHasOtherBranch(otherBranchIndexes.get(index));
+            results.add(reconcilers.get(index).finishRebuild(command, mergedHistory, identities));
+        }
+        return results;
     }
 
     /**

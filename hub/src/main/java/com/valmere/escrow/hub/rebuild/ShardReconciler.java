@@ -69,7 +69,10 @@ final class ShardReconciler {
         }
         unmatchedCounts = exceptions.countOperations();
         isHistoryChanged = !exceptions.hasUncommittedDeletions() && detectHistoryChange(digests);
-        changesGaps = isHistoryChanged || exceptions.hasUncommittedChanges();
+        if (isHistoryChanged) {
+            exceptions.markHistoryChanged();
+        }
+        changesGaps = exceptions.hasUncommittedChanges();
         for (MergedRange range : MergedRanges.listRanges(shard)) {
             putRange(
                     isHistoryChanged
@@ -82,7 +85,7 @@ final class ShardReconciler {
 
     /** Returns the position through which the balances already agree with the history. */
     long findReconciledPosition() throws IOException {
-        if (isHistoryChanged || exceptions.hasUncommittedChanges()) {
+        if (exceptions.hasUncommittedChanges()) {
             return 0;
         }
         // An earlier rebuild may have moved the cursor past history that was still in transfer.
@@ -105,7 +108,7 @@ final class ShardReconciler {
         boolean isSalvaged = Generations.isSalvagePosition(position);
         int mergedCount = unmatchedCounts.remove(fingerprint);
         changesGaps |= mergedCount != 0;
-        if (isInRange && !exceptions.hasException(position)) {
+        if (isInRange && !exceptions.hasException(recorded)) {
             mergedCount++;
         }
         if (mergedCount == 0) {
@@ -128,7 +131,8 @@ final class ShardReconciler {
     }
 
     /** @param mergedHistory has the store, the history's digest and its last operation */
-    Result finishRebuild(RebuildStore.Builder command, MergedHistory mergedHistory) {
+    Result finishRebuild(RebuildStore.Builder command, MergedHistory mergedHistory, RangeIdentities identities)
+            throws IOException {
         command.setFinalReport(report.buildReport(
                 shard.getSession().getCursor(), command.getRestartPoint().getPosition()));
         if (shard.getIsVersion1()) {
@@ -153,6 +157,12 @@ final class ShardReconciler {
                     .setAfterPosition(range.getAfterPosition())
                     .setLastPosition(range.getLastPosition());
         }
+        if (!command.getHasOtherBranch()) {
+            identities.createRecord(reportedRange).ifPresent(command::addRecords);
+        }
+        for (MergedRange.Builder range : newRanges) {
+            identities.createRecord(range.build()).ifPresent(command::addRecords);
+        }
         command.setChangesGaps(changesGaps)
                 .setMergedHistory(mergedHistory.toBuilder()
                         .addAllRanges(rangeByLastPosition.values())
@@ -167,7 +177,7 @@ final class ShardReconciler {
 
     /** Must follow the last {@link #reconcileOperation}, which has matched those that the history has after all. */
     void removeSupersededOperations() {
-        if (!isHistoryChanged && !exceptions.hasUncommittedChanges()) {
+        if (!exceptions.hasUncommittedChanges()) {
             return;
         }
         exceptions.getSupersededOperations().forEach((fingerprint, recorded) -> {

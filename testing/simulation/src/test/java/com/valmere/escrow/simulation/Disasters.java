@@ -1,17 +1,22 @@
 package com.valmere.escrow.simulation;
 
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.DiskInventory.Backup;
 import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Faults that destroy or roll back more disks than a group tolerates, each followed by the runbook's steps on the hosts. */
 final class Disasters {
@@ -29,7 +34,8 @@ final class Disasters {
         LOSE_STORE,
         ROLL_BACK_STORE,
         ROLL_BACK_NODE,
-        FORK_STORE
+        FORK_STORE,
+        FORK_ARCHIVE
     }
 
     private final SimulatedChain chain;
@@ -81,6 +87,7 @@ final class Disasters {
             }
             case ROLL_BACK_NODE -> rollBackNode(node, drawBackup().get(node));
             case FORK_STORE -> forkStore(node);
+            case FORK_ARCHIVE -> forkArchive(node);
         }
     }
 
@@ -93,11 +100,14 @@ final class Disasters {
         chain.simulator.runFor(leadTimeMs);
     }
 
-    /** Hubs 1 and 2 get backups of possibly different times, and hub 3 stays empty. */
+    /** Hubs 1 and 2 get backups of possibly different times, and hub 3 stays empty. In one case of three, the shards' backups differ too. */
     private void restoreHubs() throws IOException {
         chain.trace("restore the hubs");
-        List<Map<NodeId, Backup>> backupsByHub = List.of(drawBackup(), drawBackup());
+        boolean doShardsDiffer = random.nextInt(3) == 0;
+        Map<Integer, List<Map<NodeId, Backup>>> backupsByShard = new HashMap<>();
         for (NodeId node : chain.hubNodes) {
+            List<Map<NodeId, Backup>> backupsByHub = backupsByShard.computeIfAbsent(
+                    doShardsDiffer ? node.group() : 1, _ -> List.of(drawBackup(), drawBackup()));
             if (node.replica() > backupsByHub.size()) {
                 disks.wipeDisk(node);
             } else {
@@ -122,6 +132,10 @@ final class Disasters {
             host.replaceDisk(host.getDisk().copyBlockDevice());
             if (node.equals(survivor)) {
                 HostSteps.promoteDisk(chain.simulator, node);
+                if (node.role() == NodeId.Role.HUB && random.nextInt(4) == 0) {
+                    chain.trace("the survivor has not refilled its archive");
+                    disks.deleteArchive(node);
+                }
             } else if (node.group() == survivor.group()) {
                 disks.wipeDisk(node);
             } else {
@@ -196,6 +210,41 @@ final class Disasters {
         restartSecondPeer.run();
         chain.simulator.runFor(random.nextLong(MAX_BRANCH_DURATION_MS));
         restartFirstPeer.run();
+    }
+
+    /**
+     * The hub of {@code node}'s number misses one branch of the store's history, and is then the only one to archive
+     * the next. The shards get the reports of one of the two.
+     */
+    private void forkArchive(NodeId node) throws IOException {
+        boolean isFirstBranchReported = random.nextBoolean();
+        chain.trace("fork the archive of store " + node.group() + " at hub " + node.replica()
+                + ", isFirstBranchReported=" + isFirstBranchReported);
+        SimulatedNetwork.Cut filter =
+                restrictUploads(node.group(), hub -> hub != node.replica(), isFirstBranchReported);
+        Map<NodeId, Backup> backup =
+                node.getGroupMembers().stream().collect(Collectors.toMap(member -> member, disks::createBackup));
+        chain.simulator.runFor(random.nextLong(MAX_BRANCH_DURATION_MS));
+        disks.readArchives();
+        filter.heal();
+        filter = restrictUploads(node.group(), hub -> hub == node.replica(), !isFirstBranchReported);
+        maybeDetachDisk(node);
+        for (NodeId member : node.getGroupMembers()) {
+            disks.restoreBackup(member, backup.get(member), SimulatedDisk::copyBlockDevice);
+        }
+        restartAfterLoss(node.getGroupMembers());
+        chain.simulator.runFor(random.nextLong(MAX_CUT_DURATION_MS));
+        filter.heal();
+    }
+
+    private SimulatedNetwork.Cut restrictUploads(int store, IntPredicate isArchivingHub, boolean allowsReports) {
+        return chain.simulator.getNetwork().addFilter((sender, recipient, channel, _) -> {
+            boolean hasStore = Stream.of(sender, recipient).anyMatch(end -> ChainFixture.isStore(end, store));
+            boolean hasOtherHub = Stream.of(sender, recipient)
+                    .anyMatch(end -> end.role() == NodeId.Role.HUB && !isArchivingHub.test(end.replica()));
+            return !(hasOtherHub && (hasStore || channel == Channel.ARCHIVE))
+                    && (allowsReports || !hasStore || channel != Channel.SESSION);
+        });
     }
 
     private void restartAfterLoss(List<NodeId> nodes) {

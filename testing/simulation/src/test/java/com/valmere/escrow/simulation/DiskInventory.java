@@ -118,6 +118,11 @@ final class DiskInventory {
         archivedIdsByNode.get(node).clear();
     }
 
+    void deleteArchive(NodeId node) throws IOException {
+        HostSteps.deleteArchive(chain.simulator, node);
+        archivedIdsByNode.get(node).clear();
+    }
+
     /** Tells the model which operations of {@code store} are still on a disk. */
     void recordDiskLoss(int store) {
         // Delivers the answers that the destroyed nodes had already sent.

@@ -1,10 +1,12 @@
 package com.valmere.escrow.simulation;
 
 import com.valmere.escrow.allowances.AllowanceReplica;
+import com.valmere.escrow.hub.ArchiveRefill;
 import com.valmere.escrow.hub.RestoreMarker;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
@@ -19,6 +21,17 @@ final class HostSteps {
 
     static void promoteDisk(Simulator simulator, NodeId node) throws IOException {
         RaftReplicaFactory.promoteDisk(prepareDisk(simulator, node), node);
+        ArchiveRefill.deleteMarker(simulator.getHost(node).getDisk());
+    }
+
+    /** Leaves the disk of a stopped hub node as it is when its ledger replica has refilled, and its archive has not. */
+    static void deleteArchive(Simulator simulator, NodeId node) throws IOException {
+        SimulatedDisk disk = simulator.getHost(node).getDisk();
+        for (String path : disk.listAllPaths()) {
+            if (path.startsWith("archive/")) {
+                disk.delete(path);
+            }
+        }
     }
 
     private static Disk prepareDisk(Simulator simulator, NodeId node) throws IOException {

@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
-import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage at hubs that have lost part of their own state. The supplier cannot deduplicate. */
 class SalvageAfterRestoreTest extends SalvageFixture {
     private static final int SALE_COUNT_ABOVE_ONE_PAGE = 2_100;
-    private static final long UNAVAILABLE_QUANTITY = 1_000_000;
 
     @Override
     long getDeduplicationWindowMs() {
@@ -43,42 +43,11 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void auditFailsWhileTwoHubsHaveDifferentBranchesOfAStore() throws IOException {
-        SimulatedNetwork.Cut reportFilter = blockReports();
-        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
-        client.await(createSale(1));
-        simulator.runFor(SETTLE_TIME_MS);
-        SimulatedNetwork.Cut archiveFilter = blockArchives(listOtherHubNodes());
-        STORE_NODES.forEach(this::destroyNode);
-        deleteArchives(listFirstHubNodes());
-        restoreBackups(STORE_NODES, backups);
-        client.await(createSale(10));
-        simulator.runFor(4 * SETTLE_TIME_MS);
-        archiveFilter.heal();
-        reportFilter.heal();
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listFindings()).contains("store 1 has different branches in the hubs' archives");
-
-        runAudit("?book_gaps=1");
-        assertThat(runAudit("").findValuesAsString("difference_count")).anyMatch(count -> !count.equals("0"));
-
-        salvageStore();
-        assertRecovered(11);
-    }
-
-    @Test
-    void saleOfAnotherBranchInPrunedHistoryFailsTheCommand() throws IOException {
-        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
-        SimulatedNetwork.Cut cut = cutStore();
-        client.await(createSale(1));
-        List<StoppedLog> logs = copyLogs();
-        restoreBackups(STORE_NODES, backups);
-        cut.heal();
-        client.await(createSale(10));
-        simulator.runFor(SETTLE_TIME_MS);
-        shiftWallClocks(cluster.getNodeIds(), 10);
-        assertThat(pruneHistory(7)).isOne();
-        simulator.runFor(COMPACTION_TIME_MS);
+    void saleUnderAnIdentityOfPrunedHistoryFailsTheCommand() throws IOException {
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 1));
+        lastSequence = 0;
+        sellItems(1, 10);
+        pruneWholeHistory(1);
 
         salvage.restartStores(List.of(1), logs);
 
@@ -129,53 +98,6 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         salvageStore();
 
         assertRecovered(11);
-    }
-
-    @Test
-    void hubThatJoinedTwoBranchesIsAFindingUntilItIsSalvaged() throws IOException {
-        joinBranchesAtFirstHub().heal();
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listFindings()).containsExactly("store 1 has different branches in the hubs' archives");
-
-        salvageStore();
-
-        assertRecovered(11);
-    }
-
-    @Test
-    void unreportedSaleThatTheArchiveSkippedIsNotSubtractedBeforeItsSalvage() throws IOException {
-        client.await(createSale(100));
-        simulator.runFor(UPLOAD_TIME_MS);
-        SimulatedNetwork.Cut reportFilter = joinBranchesAtFirstHub();
-        List<StoppedLog> logs = copyLogs();
-        reportFilter.heal();
-
-        rebuildStore(logs);
-
-        assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(111);
-    }
-
-    @Test
-    void backupsFromBothSidesOfARestoreAndSalvageAreAFindingUntilTheResync() throws IOException {
-        Map<NodeId, SimulatedDisk> initialBackups = createBackups(listHubNodes());
-        client.await(createSale(1));
-        simulator.runFor(UPLOAD_TIME_MS);
-        Map<NodeId, SimulatedDisk> mixedBackups = createBackups(listFirstHubNodes());
-        List<StoppedLog> logs = copyLogs();
-        STORE_NODES.forEach(this::destroyNode);
-        restoreBackups(listHubNodes(), initialBackups);
-        rebuildStore(logs);
-        salvage.restartStores(STORES, List.of());
-        mixedBackups.putAll(createBackups(listOtherHubNodes()));
-        restoreBackups(listHubNodes(), mixedBackups);
-        simulator.runFor(SETTLE_TIME_MS);
-        assertThat(listFindings()).containsExactly("store 1 has different branches in the hubs' archives");
-        runAudit("?book_gaps=1");
-        assertThat(runAudit("").findValuesAsString("difference_count")).doesNotContain("0");
-
-        salvage.restartStores(STORES, List.of());
-
-        assertRecovered(1);
     }
 
     @Test
@@ -254,6 +176,102 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         assertRecovered(11);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void earlierBranchEntersTheBalancesAfterTheArchiveLosesTheMergedOne(boolean isEarlierBranchLonger)
+            throws IOException {
+        sellItems(1, 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> earlierLogs = recordAbandonedBranch(() -> {
+            sellItems(1, 1);
+            for (int count = isEarlierBranchLonger ? 10 : 0; count > 0; count--) {
+                client.await(createCharge(count));
+            }
+        });
+        sellItems(1, 4);
+        sellItems(1, 6);
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> mergedLogs = copyLogs();
+        rebuildStore(List.of());
+        deleteArchives(listHubNodes());
+
+        salvage.restartStores(List.of(1), earlierLogs);
+        assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(111);
+        salvage.restartStores(List.of(1), mergedLogs);
+
+        assertRecovered(111);
+    }
+
+    @Test
+    void mergedBranchsLogCorrectsTheAssumptionThatAnEarlierBranchFillsItsGap() throws IOException {
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        List<StoppedLog> earlierLogs = recordAbandonedBranch(() -> sellItems(1, 1));
+        sellItems(1, 4);
+        sellItems(1, 6);
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> mergedLogs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        archiveFilter.heal();
+        rebuildStore(earlierLogs);
+
+        salvage.restartStores(List.of(1), mergedLogs);
+        runAudit("?book_gaps=1");
+
+        assertRecovered(11);
+    }
+
+    @Test
+    void salvagedSaleThatARestoredShardMergedFromTheArchiveCountsOnceAfterTheArchiveLosesIt() throws IOException {
+        List<NodeId> otherShardNodes = listHubNodes().stream()
+                .filter(node -> node.group() != Keys.getHomeShard(1, SHARD_COUNT))
+                .toList();
+        Map<NodeId, SimulatedDisk> backups = createBackups(otherShardNodes);
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 10));
+        salvage.restartStores(List.of(1), logs);
+        restoreBackups(otherShardNodes, backups);
+        salvage.restartStores(STORES, List.of());
+        deleteArchives(listHubNodes());
+        assertThat(listFindings())
+                .containsExactly("store 1 cannot upload its history, because the hubs have lost what precedes its log");
+
+        salvage.restartStores(STORES, logs);
+
+        assertRecovered(10);
+    }
+
+    @Test
+    void saleOfAnotherBranchIsSalvagedAfterTheHistoryAroundItIsPruned() throws IOException {
+        sellItems(1, 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 1));
+        sellItems(1, 10);
+        pruneWholeHistory(2);
+
+        salvage.restartStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listArchivedSequences()).containsExactly(2L);
+        assertBalances(111);
+    }
+
+    /** Runs {@code branch} in a cut, rolls the store back to its start, and returns its logs. */
+    private List<StoppedLog> recordAbandonedBranch(Runnable branch) throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        branch.run();
+        List<StoppedLog> logs = copyLogs();
+        restoreBackups(STORE_NODES, backups);
+        cut.heal();
+        return logs;
+    }
+
+    private void pruneWholeHistory(long expectedOperationCount) {
+        simulator.runFor(SETTLE_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isEqualTo(expectedOperationCount);
+        simulator.runFor(COMPACTION_TIME_MS);
+    }
+
     /** Returns logs with a reported sale of 1 unit, and a sale of 10 units that a rebuild has salvaged. */
     private List<StoppedLog> salvageSaleAndDeleteArchives() throws IOException {
         client.await(createSale(1));
@@ -268,62 +286,5 @@ class SalvageAfterRestoreTest extends SalvageFixture {
         assertThat(progressLines).anyMatch(line -> line.startsWith("Store 1: 1 operations salvaged"));
         deleteArchives(listHubNodes());
         return logs;
-    }
-
-    /**
-     * Leaves hub 1 with a refusal at the position of a sale of 1 unit, and every hub with a later sale of 10 units.
-     * Returns the filter that blocks the reports of both.
-     */
-    private SimulatedNetwork.Cut joinBranchesAtFirstHub() throws IOException {
-        SimulatedNetwork.Cut reportFilter = blockReports();
-        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
-        recordRefusal();
-        simulator.runFor(SETTLE_TIME_MS);
-        Map<NodeId, SimulatedDisk> hubBackups = createBackups(listFirstHubNodes());
-        STORE_NODES.forEach(this::destroyNode);
-        deleteArchives(listHubNodes());
-        restoreBackups(STORE_NODES, backups);
-        client.await(createSale(1));
-        client.await(createSale(10));
-        simulator.runFor(4 * SETTLE_TIME_MS);
-        restoreBackups(listFirstHubNodes(), hubBackups);
-        simulator.runFor(SETTLE_TIME_MS);
-        return reportFilter;
-    }
-
-    /** Uses one position of the log for no operation. The next request reuses the sequence. */
-    private void recordRefusal() {
-        assertThat(client.awaitAnswer(createSale(UNAVAILABLE_QUANTITY)).status())
-                .isEqualTo(409);
-        lastSequence--;
-    }
-
-    private SimulatedNetwork.Cut blockArchives(List<NodeId> nodes) {
-        return simulator
-                .getNetwork()
-                .addFilter((sender, recipient, channel, _) -> channel != Channel.ARCHIVE
-                        || Stream.of(sender, recipient).noneMatch(nodes::contains));
-    }
-
-    private List<NodeId> listFirstHubNodes() {
-        return listHubNodes().stream().filter(node -> node.replica() == 1).toList();
-    }
-
-    private List<NodeId> listOtherHubNodes() {
-        return listHubNodes().stream().filter(node -> node.replica() > 1).toList();
-    }
-
-    private void deleteArchives(List<NodeId> nodes) throws IOException {
-        for (NodeId node : nodes) {
-            simulator.getHost(node).crash();
-            SimulatedDisk disk = simulator.getHost(node).getDisk();
-            for (String path : disk.listAllPaths()) {
-                if (path.startsWith("archive/")) {
-                    disk.delete(path);
-                }
-            }
-        }
-        nodes.forEach(cluster::startNode);
-        simulator.runFor(SETTLE_TIME_MS);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The faults and the checks of the salvage tests. Store 1 is the one that fails. */
 abstract class SalvageFixture extends ChainFixture {
@@ -28,6 +30,7 @@ abstract class SalvageFixture extends ChainFixture {
     static final List<NodeId> STORE_NODES = ApiClient.getStoreNodes(1);
     static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
     static final long UPLOAD_TIME_MS = 3_000;
+    private static final long UNAVAILABLE_QUANTITY = 1_000_000;
 
     final List<String> progressLines = new ArrayList<>();
     final Salvage salvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, progressLines::add);
@@ -151,5 +154,28 @@ abstract class SalvageFixture extends ChainFixture {
                 .containsOnly(expectedSold);
         assertThat(listFindings()).isEmpty();
         assertCleanAudit();
+    }
+
+    SimulatedNetwork.Cut blockArchives(List<NodeId> nodes) {
+        return simulator
+                .getNetwork()
+                .addFilter((sender, recipient, channel, _) -> channel != Channel.ARCHIVE
+                        || Stream.of(sender, recipient).noneMatch(nodes::contains));
+    }
+
+    void deleteArchives(List<NodeId> nodes) throws IOException {
+        for (NodeId node : nodes) {
+            simulator.getHost(node).crash();
+            HostSteps.deleteArchive(simulator, node);
+        }
+        nodes.forEach(cluster::startNode);
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /** Uses one position of the log for no operation. The next request reuses the sequence. */
+    void recordRefusal() {
+        assertThat(client.awaitAnswer(createSale(UNAVAILABLE_QUANTITY)).status())
+                .isEqualTo(409);
+        lastSequence--;
     }
 }

@@ -61,11 +61,15 @@ public final class BlockEncoder {
 
     /**
      * Returns a placeholder for the deleted blocks of {@code headers}, so that a history never has a gap. It keeps each
-     * till's highest sequence, which a rebuild needs, and the last time.
+     * till's highest sequence, which a rebuild needs, the last time, and the {@code identities} of their operations.
      */
-    public static Block createPrunedBlock(long afterPosition, long lastPosition, List<BlockHeader> headers) {
+    public static Block createPrunedBlock(
+            long afterPosition, long lastPosition, List<BlockHeader> headers, IdentitySet identities) {
         BlockEncoder encoder = new BlockEncoder(headers.getFirst().getStore(), afterPosition);
-        encoder.header.setIsPruned(true).addAllTills(Block.listHighestSequences(headers));
+        encoder.header
+                .setIsPruned(true)
+                .setPrunedIdentities(identities.toByteString())
+                .addAllTills(Block.listHighestSequences(headers));
         headers.stream()
                 .map(BlockHeader::getLastTimeMs)
                 .filter(timeMs -> timeMs != 0)

@@ -54,10 +54,13 @@ public final class BlockMerger {
         encoder.add(recorded);
     }
 
-    private void addPrunedRange(Block pruned, long afterPosition, long lastPosition) {
+    private void addPrunedRange(Block pruned, long afterPosition, long lastPosition) throws MalformedBlockException {
         if (afterPosition < lastPosition) {
             finishBlock(afterPosition);
-            merged.add(BlockEncoder.createPrunedBlock(afterPosition, lastPosition, List.of(pruned.getHeader())));
+            IdentitySet identities = new IdentitySet();
+            identities.addHeader(pruned.getHeader());
+            merged.add(BlockEncoder.createPrunedBlock(
+                    afterPosition, lastPosition, List.of(pruned.getHeader()), identities));
             startBlock(lastPosition);
         }
     }

@@ -117,7 +117,8 @@ class BlockTest {
     void keepsAPrunedRangeApartFromTheOperationsAroundIt() throws IOException {
         List<RecordedOperation> operations = new RandomOperations(4).createOperations(30);
         Block before = encodeBlock(0, operations.subList(0, 10));
-        Block pruned = BlockEncoder.createPrunedBlock(0, operations.get(19).position(), List.of(before.getHeader()));
+        Block pruned = BlockEncoder.createPrunedBlock(
+                0, operations.get(19).position(), List.of(before.getHeader()), new IdentitySet());
         Block after = encodeBlock(pruned.getLastPosition(), operations.subList(20, 30));
 
         List<Block> merged = BlockMerger.merge(List.of(before, pruned, after), 0, after.getLastPosition());

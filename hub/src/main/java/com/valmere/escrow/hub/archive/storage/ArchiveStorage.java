@@ -204,7 +204,13 @@ public final class ArchiveStorage {
             }
             long position = oldFiles.getLast().lastPosition();
             return replaceFiles(
-                            history, oldFiles, () -> BlockEncoder.createPrunedBlock(0, position, readHeaders(oldFiles)))
+                            history,
+                            oldFiles,
+                            () -> BlockEncoder.createPrunedBlock(
+                                    0,
+                                    position,
+                                    readHeaders(oldFiles),
+                                    ArchivedIdentities.readIdentities(this, oldFiles)))
                     .thenRun(() -> history.markPruned(position));
         });
     }

@@ -1,0 +1,186 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The hubs have archived different branches of store 1. */
+class ArchiveForkTest extends SalvageFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void auditFailsUntilBothBranchesAreSalvagedEvenWithEqualSums(int secondQuantity) throws IOException {
+        forkArchive(1, () -> sellItems(1, 1), () -> sellItems(1, secondQuantity));
+
+        assertThat(listFindings()).contains("store 1 has different branches in the hubs' archives");
+        runAudit("?book_gaps=1");
+        assertThat(runAudit("")).hasSize(3).allSatisfy(hub -> {
+            assertThat(hub.get("forked_stores")).map(JsonNode::asInt).containsExactly(1);
+            assertThat(hub.get("difference_count").asLong()).isPositive();
+        });
+
+        salvageStore();
+
+        assertRecovered(1 + secondQuantity);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void branchThatOnlyOneHubHasSurvivesTheLossOfTheStore(int hub) throws IOException {
+        forkArchive(
+                hub,
+                () -> {
+                    sellItems(1, 10);
+                    client.await(createCharge(7));
+                },
+                () -> sellItems(1, 1));
+
+        rebuildStore(List.of());
+
+        assertRecovered(11);
+        assertThat(supplierRequestCount).isOne();
+    }
+
+    @Test
+    void returnThatTheRepairMovesIsNoExcessReturn() throws IOException {
+        sellItems(1, 5);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<String, ?> saleReturn =
+                Map.of("lines", createLines(5), "original", Map.of("store", 1, "till", "t", "sequence", 1));
+        forkArchive(1, () -> postOperation(1, "/v1/returns", saleReturn), () -> sellItems(1, 10));
+
+        salvageStore();
+
+        assertRecovered(15);
+        assertThat(listDiscrepancies()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void repairIsRepeatedAfterAPowerLossThatLetsOnlyTwoHubsDelete(int failingHub) throws IOException {
+        forkArchive(2, () -> sellItems(1, 1), () -> sellItems(1, 10));
+        SimulatedHost host = simulator.getHost(NodeId.ofHub(failingHub, Keys.getHomeShard(1, SHARD_COUNT)));
+        losePowerAtDeletion(host);
+        assertThatThrownBy(this::salvageStore).isInstanceOf(CommandException.class);
+        cluster.startNode(host.getId());
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertThat(listFindings()).contains("store 1 has different branches in the hubs' archives");
+
+        salvageStore();
+
+        assertRecovered(11);
+    }
+
+    @Test
+    void hubThatJoinedTwoBranchesIsAFindingUntilItIsSalvaged() throws IOException {
+        joinBranchesAtFirstHub().heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listFindings()).containsExactly("store 1 has different branches in the hubs' archives");
+
+        salvageStore();
+
+        assertRecovered(11);
+    }
+
+    @Test
+    void unreportedSaleThatTheArchiveSkippedIsNotSubtractedBeforeItsSalvage() throws IOException {
+        client.await(createSale(100));
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = joinBranchesAtFirstHub();
+        List<StoppedLog> logs = copyLogs();
+        reportFilter.heal();
+
+        rebuildStore(logs);
+
+        assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(111);
+    }
+
+    @Test
+    void backupsFromBothSidesOfARestoreAndSalvageAreAFindingUntilTheResync() throws IOException {
+        Map<NodeId, SimulatedDisk> initialBackups = createBackups(listHubNodes());
+        client.await(createSale(1));
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> mixedBackups = createBackups(listFirstHubNodes());
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        restoreBackups(listHubNodes(), initialBackups);
+        rebuildStore(logs);
+        salvage.restartStores(STORES, List.of());
+        mixedBackups.putAll(createBackups(listOtherHubNodes()));
+        restoreBackups(listHubNodes(), mixedBackups);
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listFindings()).containsExactly("store 1 has different branches in the hubs' archives");
+        runAudit("?book_gaps=1");
+        assertThat(runAudit("").findValuesAsString("difference_count")).doesNotContain("0");
+
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(1);
+    }
+
+    private void losePowerAtDeletion(SimulatedHost host) {
+        if (host.getDisk().listAllPaths().contains("archive/revision")) {
+            host.losePower();
+        } else {
+            simulator.schedule(1, () -> losePowerAtDeletion(host));
+        }
+    }
+
+    /** Only {@code hub} keeps {@code firstBranch}, whose log is lost. The other two archive {@code secondBranch} in its place. */
+    private void forkArchive(int hub, Runnable firstBranch, Runnable secondBranch) throws IOException {
+        List<NodeId> hubNodes =
+                listHubNodes().stream().filter(node -> node.replica() == hub).toList();
+        forkUnreported(hubNodes, firstBranch, secondBranch).heal();
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    /** Returns the filter that blocks the reports of both branches. */
+    private SimulatedNetwork.Cut forkUnreported(List<NodeId> hubNodes, Runnable firstBranch, Runnable secondBranch)
+            throws IOException {
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        firstBranch.run();
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<NodeId, SimulatedDisk> hubBackups = createBackups(hubNodes);
+        STORE_NODES.forEach(this::destroyNode);
+        deleteArchives(listHubNodes());
+        restoreBackups(STORE_NODES, backups);
+        secondBranch.run();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        restoreBackups(hubNodes, hubBackups);
+        simulator.runFor(SETTLE_TIME_MS);
+        return reportFilter;
+    }
+
+    /**
+     * Leaves hub 1 with a refusal at the position of a sale of 1 unit, and every hub with a later sale of 10 units.
+     * Returns the filter that blocks the reports of both.
+     */
+    private SimulatedNetwork.Cut joinBranchesAtFirstHub() throws IOException {
+        return forkUnreported(listFirstHubNodes(), this::recordRefusal, () -> {
+            sellItems(1, 1);
+            sellItems(1, 10);
+        });
+    }
+
+    private List<NodeId> listFirstHubNodes() {
+        return listHubNodes().stream().filter(node -> node.replica() == 1).toList();
+    }
+
+    private List<NodeId> listOtherHubNodes() {
+        return listHubNodes().stream().filter(node -> node.replica() > 1).toList();
+    }
+}
