@@ -1,7 +1,6 @@
 package com.valmere.escrow.bench.emulation;
 
 import com.valmere.escrow.protocol.FormatVersion;
-import com.valmere.escrow.protocol.block.CatalogSegments;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
@@ -109,6 +108,10 @@ final class EmulatedSession {
         }
     }
 
+    void setCatalogSize(int value) {
+        catalogSize = value;
+    }
+
     void markReleased() {
         hasUnreportedRelease = true;
     }
@@ -203,10 +206,7 @@ final class EmulatedSession {
         for (Directive directive : reply.getDirectivesList()) {
             if (directive.getNumber() == appliedDirective + 1) {
                 appliedDirective++;
-                Directive expanded =
-                        CatalogSegments.expandDirective(directive, context.id().group());
-                catalogSize += expanded.getCatalogPage().getSkusCount();
-                directiveConsumer.accept(expanded);
+                directiveConsumer.accept(directive);
             }
         }
         awaitedDirectives.handleReply(reply);

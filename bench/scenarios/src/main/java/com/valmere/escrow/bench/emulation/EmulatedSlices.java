@@ -4,7 +4,8 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
-import com.valmere.escrow.protocol.wire.CatalogPage;
+import com.valmere.escrow.protocol.block.CatalogSegments;
+import com.valmere.escrow.protocol.wire.CatalogSegment;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.store.link.Borrows;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.List;
 
 /** The slices of an emulated store. It adds their changes to its sessions' sums. Confined to the store's event loop. */
@@ -25,6 +27,7 @@ final class EmulatedSlices {
     /** What a cut-off store lets an account redeem beyond its slice. The emulation does not decode allowances. */
     private static final long ROAMING_ALLOWANCE = 200;
 
+    private final int store;
     private final SharedCatalog catalog;
     private final List<EmulatedSession> sessions;
     private final Long2LongOpenHashMap exclusiveDifferenceByKey = new Long2LongOpenHashMap();
@@ -32,7 +35,8 @@ final class EmulatedSlices {
     private final LongSet soldOutKeys = new LongOpenHashSet();
     private boolean hasNewEvent;
 
-    EmulatedSlices(SharedCatalog catalog, List<EmulatedSession> sessions) {
+    EmulatedSlices(int store, SharedCatalog catalog, List<EmulatedSession> sessions) {
+        this.store = store;
         this.catalog = catalog;
         this.sessions = sessions;
     }
@@ -74,7 +78,9 @@ final class EmulatedSlices {
     /** Returns whether {@code directive} caused an event, which takes a position. */
     boolean applyDirective(int shard, Directive directive) {
         hasNewEvent = false;
-        addInitialSlices(shard, directive.getCatalogPage());
+        if (directive.hasCatalogPage()) {
+            addItems(shard, directive.getCatalogPage().getFirstIndex(), directive.getSegment());
+        }
         forEachKey(directive.getGrant(), this::addExclusive);
         forEachKey(directive.getStandbyGrant(), standbyByKey::addTo);
         forEachKey(directive.getPromotion(), (key, quantity) -> {
@@ -91,14 +97,22 @@ final class EmulatedSlices {
         return hasNewEvent;
     }
 
-    private void addInitialSlices(int shard, CatalogPage page) {
-        for (int i = 0; i < page.getSlicesCount(); i++) {
-            long key = Keys.ofItem(page.getFirstIndex() + i, shard, sessions.size());
-            catalog.recordInitialSlice(key, page.getSlices(i));
-            if (page.getSlices(i) != catalog.getCommonSlice(key)) {
-                exclusiveDifferenceByKey.addTo(key, page.getSlices(i) - catalog.getCommonSlice(key));
+    private void addItems(int shard, int firstIndex, CatalogSegment encoded) {
+        SharedCatalog.Segment segment = catalog.decodeSegment(encoded);
+        BitSet withheld = BitSet.valueOf(encoded.getWithheldSlices().toByteArray());
+        sessions.get(shard - 1).setCatalogSize(firstIndex + segment.entries().size());
+        segment.stockedIndexes().forEach(index -> {
+            CatalogSegments.Entry entry = segment.entries().get(index);
+            long key = Keys.ofItem(firstIndex + index, shard, sessions.size());
+            long slice = withheld.get(index)
+                    ? 0
+                    : CatalogSegments.getInitialSlice(
+                            entry.share(), entry.firstExtraStore(), entry.lastExtraStore(), store);
+            catalog.setCommonSlice(key, entry.share());
+            if (slice != entry.share()) {
+                exclusiveDifferenceByKey.addTo(key, slice - entry.share());
             }
-        }
+        });
     }
 
     private long getExclusive(long key) {

@@ -53,7 +53,7 @@ public final class EmulatedStore {
         this.sessions = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new EmulatedSession(context, shard, observations))
                 .toList();
-        this.slices = new EmulatedSlices(catalog, sessions);
+        this.slices = new EmulatedSlices(store, catalog, sessions);
         this.history = new EmulatedHistory(context);
         this.tills = new EmulatedTills(
                 context, traffic.createSource(store, 0), catalog, slices, observations, this::appendSale);

@@ -5,25 +5,34 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.Skus;
+import com.valmere.escrow.protocol.block.CatalogSegments;
+import com.valmere.escrow.protocol.wire.CatalogSegment;
 import com.valmere.escrow.traffic.Product;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** What the stores' catalogs have in common. One thread loads the keys after the import, before any store sells. */
 final class SharedCatalog {
-    private static final long UNKNOWN_SLICE = -1;
+    /** @param stockedIndexes the entries of which some store gets a slice */
+    record Segment(List<CatalogSegments.Entry> entries, IntList stockedIndexes) {}
 
     private final List<Product> products;
     private final int firstNewIndex;
     private final int shardCount;
     private final long[] keyByProductIndex;
     private final AtomicLongArray commonSliceByKey;
+    private final Map<Long, Segment> segmentById = new ConcurrentHashMap<>();
 
     SharedCatalog(List<Product> soldProducts, List<Product> newProducts, int shardCount) {
         this.products =
@@ -31,21 +40,32 @@ final class SharedCatalog {
         this.firstNewIndex = soldProducts.size();
         this.shardCount = shardCount;
         this.keyByProductIndex = new long[products.size()];
-        this.commonSliceByKey = new AtomicLongArray(LongStream.generate(() -> UNKNOWN_SLICE)
-                .limit((long) products.size() * shardCount)
-                .toArray());
+        this.commonSliceByKey = new AtomicLongArray(products.size() * shardCount);
     }
 
-    /** Returns the first initial slice of the item that any store received. A store keeps only its difference from it. */
+    /** Returns the item's even share. A store keeps only its difference from it. */
     long getCommonSlice(long key) {
-        return Keys.isItem(key) ? Math.max(0, commonSliceByKey.get((int) key)) : 0;
+        return Keys.isItem(key) ? commonSliceByKey.get((int) key) : 0;
     }
 
-    void recordInitialSlice(long itemKey, long quantity) {
-        // Even a failing compare-and-set would take the cache line from every other thread.
-        if (commonSliceByKey.get((int) itemKey) == UNKNOWN_SLICE) {
-            commonSliceByKey.compareAndSet((int) itemKey, UNKNOWN_SLICE, quantity);
-        }
+    void setCommonSlice(long itemKey, long quantity) {
+        commonSliceByKey.lazySet((int) itemKey, quantity);
+    }
+
+    /** Decodes each segment once for all stores. */
+    Segment decodeSegment(CatalogSegment segment) {
+        return segmentById.computeIfAbsent(segment.getId(), _ -> {
+            try {
+                List<CatalogSegments.Entry> entries = CatalogSegments.decodeItems(segment);
+                return new Segment(
+                        entries,
+                        IntArrayList.toList(IntStream.range(0, entries.size())
+                                .filter(i -> entries.get(i).share() > 0
+                                        || entries.get(i).firstExtraStore() > 0)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** The hubs list each shard's items in the order of their creation, which defines their keys. */

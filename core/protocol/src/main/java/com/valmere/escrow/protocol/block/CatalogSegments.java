@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** Compresses the directives that are the same for every store, and expands them at a store. Thread-safe. */
 public final class CatalogSegments {
@@ -93,6 +94,17 @@ public final class CatalogSegments {
                     "the segment of directive " + directive.getNumber() + " is malformed", e));
         }
         return expanded.build();
+    }
+
+    /** The inverse of {@link #encodeItems}. */
+    public static List<Entry> decodeItems(CatalogSegment segment) throws IOException {
+        List<long[]> columns = decodeColumns(segment);
+        CatalogPage.Builder page = CatalogPage.newBuilder();
+        addSkus(page, columns.get(0), columns.get(1), columns.get(2));
+        return IntStream.range(0, page.getSkusCount())
+                .mapToObj(i ->
+                        new Entry(page.getSkus(i), columns.get(3)[i], (int) columns.get(4)[i], (int) columns.get(5)[i]))
+                .toList();
     }
 
     private static void addSkus(CatalogPage.Builder page, long[] signedLengths, long[] numberGaps, long[] characters) {
