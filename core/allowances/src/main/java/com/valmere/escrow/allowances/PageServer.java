@@ -20,7 +20,7 @@ final class PageServer {
     private static final int MAX_RESPONSE_SIZE_BYTES = 256 << 10;
 
     /** 2.5 Gbit/s for all nodes of a hub together, which sends 12 million allowances to 600 stores in under 30 s. */
-    private static final double HUB_BYTES_PER_MS = 312_500;
+    private static final long HUB_BYTES_PER_MS = 312_500;
 
     /** 256 kbit/s. */
     private static final int SLOWEST_LINK_BYTES_PER_MS = 32;

@@ -2,6 +2,7 @@ package com.valmere.escrow.allowances;
 
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.TokenBucket;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -13,16 +14,14 @@ final class SendBudget {
     private static final long MAX_BURST_MS = 50;
 
     private final EventLoop loop;
-    private final double bytesPerMs;
+    private final TokenBucket bucket;
     private final SequencedMap<NodeId, Runnable> waitingAnswers = new LinkedHashMap<>();
-    /** The time at which the rate limit has covered all bytes sent so far. */
-    private double paidUntilMs = Double.NEGATIVE_INFINITY;
 
     private boolean isTimerSet;
 
-    SendBudget(EventLoop loop, double bytesPerMs) {
+    SendBudget(EventLoop loop, long bytesPerMs) {
         this.loop = loop;
-        this.bytesPerMs = bytesPerMs;
+        this.bucket = new TokenBucket(loop, bytesPerMs, MAX_BURST_MS * bytesPerMs);
     }
 
     /**
@@ -37,18 +36,17 @@ final class SendBudget {
     }
 
     void chargeBytes(int sizeBytes) {
-        paidUntilMs =
-                Math.max(paidUntilMs, (double) (loop.getMonotonicTimeMs() - MAX_BURST_MS)) + sizeBytes / bytesPerMs;
+        bucket.takeBytes(sizeBytes);
     }
 
     private void runAnswers() {
-        double nowMs = (double) loop.getMonotonicTimeMs();
-        while (!waitingAnswers.isEmpty() && paidUntilMs <= nowMs) {
+        bucket.refill();
+        while (!waitingAnswers.isEmpty() && !bucket.isEmpty()) {
             waitingAnswers.pollFirstEntry().getValue().run();
         }
         isTimerSet = !waitingAnswers.isEmpty();
         if (isTimerSet) {
-            loop.schedule((long) Math.ceil(paidUntilMs - nowMs), this::runAnswers);
+            loop.schedule(bucket.getRefillDelayMs(), this::runAnswers);
         }
     }
 }

@@ -16,6 +16,7 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.runtime.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -44,11 +45,10 @@ final class ReplySender {
     private final SessionMetrics metrics;
     private final PeerBatcher batcher;
     private final SegmentReferences segments;
+    private final TokenBucket budget;
     private final int windowSizeBytes;
     private final ArrayDeque<StoreLink> pushQueue = new ArrayDeque<>();
     private AtomicLong unappliedSizeBytes = new AtomicLong();
-    private long budgetBytes = MAX_BURST_SIZE_BYTES;
-    private long budgetUpdatedAtMs;
 
     ReplySender(NodeContext context, Ledger ledger, SessionMetrics metrics) {
         this.context = context;
@@ -57,7 +57,7 @@ final class ReplySender {
         this.batcher = new PeerBatcher(context, Channel.SHARD_REPLY);
         this.segments = new SegmentReferences(context);
         this.windowSizeBytes = STORE_WINDOW_SIZE_BYTES / context.shardCount();
-        this.budgetUpdatedAtMs = context.loop().getMonotonicTimeMs();
+        this.budget = new TokenBucket(context.loop(), RATE_BYTES_PER_MS, MAX_BURST_SIZE_BYTES);
     }
 
     DirectiveWindow createWindow() {
@@ -139,14 +139,12 @@ final class ReplySender {
     }
 
     private boolean hasBudget() {
-        long nowMs = context.loop().getMonotonicTimeMs();
-        budgetBytes = Math.min(MAX_BURST_SIZE_BYTES, budgetBytes + (nowMs - budgetUpdatedAtMs) * RATE_BYTES_PER_MS);
-        budgetUpdatedAtMs = nowMs;
+        budget.refill();
         return isWithinLimits();
     }
 
     private boolean isWithinLimits() {
-        return budgetBytes > 0 && unappliedSizeBytes.get() < CHAIN_WINDOW_SIZE_BYTES / context.shardCount();
+        return !budget.isEmpty() && unappliedSizeBytes.get() < CHAIN_WINDOW_SIZE_BYTES / context.shardCount();
     }
 
     private void drainPushQueue() {
@@ -242,7 +240,7 @@ final class ReplySender {
                     sizeBytes,
                     reply.getBulkMarker(),
                     context.loop().getMonotonicTimeMs());
-            budgetBytes -= sizeBytes;
+            budget.takeBytes(sizeBytes);
             metrics.directiveBytesCounter.accept(sizeBytes);
         }
         if (route.equals(link.getRoute())) {

@@ -14,6 +14,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.store.wire.DirectiveBatch;
 import com.valmere.escrow.store.wire.Outcome;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.Refusal;
@@ -49,6 +50,24 @@ class StoreStateMachineTest {
         store.applyDirective(2, createGrant(0, 10_000).setNumber(3));
 
         assertThat(store.getState().getSlices().getSlice(0)).isEqualTo(10_010);
+    }
+
+    @Test
+    void aPendingBlockAppliesToKnownItemsAndNeverUndoesALaterUnblock() {
+        KeyList keys = KeyList.newBuilder().addKeys(0).addKeys(1).build();
+        StoreCommand.Builder pendingBlock = StoreCommand.newBuilder()
+                .setDirectives(DirectiveBatch.newBuilder()
+                        .setShard(1)
+                        .setEpoch(1)
+                        .setPendingBlock(Directive.newBuilder().setNumber(2).setBlock(keys)));
+
+        store.applyCommand(pendingBlock);
+        assertThat(store.getState().getSession(1).streamBlockedKeys()).containsExactly(0L);
+
+        store.applyDirective(Directive.newBuilder().setBlock(keys));
+        store.applyDirective(Directive.newBuilder().setUnblock(keys));
+        store.applyCommand(pendingBlock);
+        assertThat(store.getState().getSession(1).streamBlockedKeys()).isEmpty();
     }
 
     @Test

@@ -87,8 +87,9 @@ class RoamingAllowanceTest {
     @Test
     void storesDoNotFetchTheAllowancesAgainAfterHubsRestart() {
         int accountCount = 5_000;
+        // Consecutive numbers would compress so well that fetching them again stayed within the bound.
         importAccounts(IntStream.range(0, accountCount)
-                .mapToObj(index -> new AccountRow("8" + index, 100, 1))
+                .mapToObj(index -> new AccountRow("8" + (long) index * index * index, 100, 1))
                 .toList());
         for (int command = 0; command < 2 * SNAPSHOT_INTERVAL_ENTRIES; command++) {
             assertThat(redeemPoints(1)).isEqualTo(201);

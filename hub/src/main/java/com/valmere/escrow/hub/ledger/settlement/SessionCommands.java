@@ -76,14 +76,16 @@ public record SessionCommands(
             cancelGrant(session, directive.getGrant(), 1, 0);
             cancelGrant(session, directive.getStandbyGrant(), 1, 1);
             cancelGrant(session, directive.getPromotion(), 0, -1);
-            cancelledKeys.addAll(directive.getGrant().getKeysList());
+            // Unlike add, addAll copies the whole list each time.
+            directive.getGrant().getKeysList().forEach(key -> cancelledKeys.add(key.longValue()));
             if (session.hasStockRecords()) {
                 Stream.of(
                                 directive.getStandbyGrant(),
                                 directive.getPromotion(),
                                 directive.getRecall(),
                                 directive.getDemotion())
-                        .forEach(entries -> cancelledKeys.addAll(entries.getKeysList()));
+                        .flatMap(entries -> entries.getKeysList().stream())
+                        .forEach(key -> cancelledKeys.add(key.longValue()));
             }
             if (directive.hasFoundLimits()) {
                 session.markFoundLimitsStale(directive.getFoundLimits().getFirstIndex());
