@@ -5,11 +5,11 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.protocol.KeySum;
 
 /** Code that a planted bug inserts into the ledger. It is in this package because it needs the ledger's internals. */
-final class PlantedLedgerCode {
+public final class PlantedLedgerCode {
     private PlantedLedgerCode() {}
 
     /** Gives a store back the standby units that it spent in a cut, regardless of the oversell limit. */
-    static void renewStandby(Item item, Session session, KeySum sum) {
+    public static void renewStandby(Item item, Session session, KeySum sum) {
         long spentStandby = Math.min(sum.spent, -sum.standbyChange);
         if (spentStandby > 0 && session.acceptsGrants()) {
             session.changeSlice(item, spentStandby, spentStandby);
