@@ -46,7 +46,7 @@ up. Two empty nodes use the same state to refill from a promoted disk.
 - A new leader waited to reach the commit index that the other branch's leader had reported.
 - In 1 of 2,000 further seeds, the winner's gate closed after both peers had yielded.
 
-## Not done
+## Damaged logs
 
-A damaged log cannot be compared with the group's, so it is kept in `raft-log-corrupt/`, where it used to be deleted. Only
-`--from` reads its intact frames.
+A damaged log cannot be compared with the group's, so it is kept in `raft-log-corrupt/`, where it used to be deleted. A
+store's is now [preserved with its events](requests-in-doubt.md), which can be compared.

@@ -60,7 +60,7 @@ do not count such voids, so the hub decodes the last day of history for each res
 One unreadable sector or a damaged snapshot made `--from` reject the whole disk. Unreadable pages now become zeros, and each event
 has its own checksum and position, so the intact ones form a log without the snapshot. They are copied before the replay is tried,
 because a restore truncates the files to the snapshot before it finds the damage. Taking the Raft log's remaining requests as
-accepted was rejected: some of them were refused.
+accepted was rejected: some of them were refused. [Requests in doubt](requests-in-doubt.md) reverses that, and revises the previous section.
 
 ## Measured
 

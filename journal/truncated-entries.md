@@ -38,7 +38,7 @@ restores from different backups, which resembles an [open defect](disaster-simul
 In the other, a power loss undid the unsynced deletion of a salvaged directory's Raft log. After a restore of the hubs that
 unlisted file held the only copy of two sales. The deletion is now synced.
 
-## Not closed
+## What remained
 
-A retry that the store refuses, or that is not repeatable, stays in an `.unapplied` file. Nearly all of those were never
-acknowledged, so they are no finding. Shards keep the 200 ms.
+A retry that the store refused, or that was not repeatable, first stayed in a file that nothing read. It is now a
+[request in doubt](requests-in-doubt.md).

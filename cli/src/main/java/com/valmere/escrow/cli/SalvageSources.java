@@ -1,6 +1,10 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.deployment.NodePlacement;
+import com.valmere.escrow.admin.salvage.DeploymentAccess;
+import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.runtime.NodeId;
@@ -8,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +72,16 @@ final class SalvageSources {
                     }
                 }
             }
+        }
+    }
+
+    /** Throws if a running node of {@code store} preserves a log, because no audit would find it once the node is gone. */
+    static void requireNoPreservedLogs(DeploymentClient client, int store, String remedy) {
+        List<NodeId> nodes =
+                new Salvage(new DeploymentAccess(client), Duration.ZERO, _ -> {}).listNodesWithPreservedLogs(store);
+        if (!nodes.isEmpty()) {
+            throw new CommandException(
+                    nodes.getFirst() + " preserves a log that may hold operations which the hubs lack. " + remedy);
         }
     }
 

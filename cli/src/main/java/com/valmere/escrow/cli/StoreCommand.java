@@ -189,6 +189,9 @@ final class StoreCommand {
                 }
                 Duration timeout = Duration.ofMillis((long) (timeoutSeconds * 1_000));
                 boolean skipsStore = isForced || isLost;
+                if (!skipsStore && client.getDeployment().getStores().contains(store)) {
+                    SalvageSources.requireNoPreservedLogs(client, store, "Run 'escrow store salvage' first.");
+                }
                 if (!Polling.waitUntil(
                         timeout,
                         () -> hubs.retireStore(store, skipsStore)

@@ -1,6 +1,7 @@
 package com.valmere.escrow.cli;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.ParallelTasks;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.audit.Audit;
 import com.valmere.escrow.admin.deployment.NodePlacement;
@@ -62,6 +63,12 @@ final class StoreRebuildCommand extends BaseCommand {
             if (cluster != null) {
                 requireEmptyDirectories(nodes);
                 cluster.killNodes(nodes.stream().map(NodePlacement::id).toList());
+            } else {
+                ParallelTasks.runAll(
+                        stores.stores(),
+                        DeploymentAccess.PARALLEL_STORE_COUNT,
+                        store -> SalvageSources.requireNoPreservedLogs(
+                                client, store, "Stop it, and give its data directory to --from."));
             }
             Salvage salvage = endHistories(client, directory, sources, stores.stores(), getOutput());
             if (cluster != null) {

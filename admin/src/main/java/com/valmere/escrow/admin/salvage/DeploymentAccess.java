@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reaches the nodes of a real deployment. */
 public record DeploymentAccess(DeploymentClient client) implements NodeAccess {
     /** A merge holds a store's unmerged sums in the memory of a hub node. */
-    static final int PARALLEL_STORE_COUNT = 16;
+    public static final int PARALLEL_STORE_COUNT = 16;
 
     @Override
     public int getShardCount() {

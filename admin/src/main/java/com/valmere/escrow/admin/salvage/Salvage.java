@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -56,6 +58,14 @@ public final class Salvage {
     public List<Integer> selectForkedStores(Collection<Integer> stores) {
         return access.mapAll(stores, store -> Optional.of(store).filter(client::probeArchiveFork)).stream()
                 .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Returns the running nodes of {@code store} that hold operations which only a salvage would merge. Changes nothing. */
+    public List<NodeId> listNodesWithPreservedLogs(int store) {
+        return client.probeNodes(store).entrySet().stream()
+                .filter(entry -> !entry.getValue().preservedLogs().isEmpty())
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

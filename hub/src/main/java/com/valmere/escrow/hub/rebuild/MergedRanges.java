@@ -7,7 +7,9 @@ import com.valmere.escrow.hub.wire.MergedOperations;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the {@link MergedRange}s of one shard. */
 final class MergedRanges {
@@ -47,6 +49,20 @@ final class MergedRanges {
                         .setLastPosition(range.getLastPosition())
                         .addAllFingerprints(fingerprints))
                 .build();
+    }
+
+    /** Returns the assumption that the shard has merged those requests in doubt that have the time of its gap or of its last event. */
+    static Optional<MergeRecord> assumeMergedByTime(MergedRange range, List<RecordedOperation> requests) {
+        List<Long> fingerprints = requests.stream()
+                .filter(recorded -> isRecordedInGap(range, recorded)
+                        || recorded.recordedAtMs() == range.getLastEvent().getRecordedAtMs())
+                .map(OperationFingerprints::computeFingerprint)
+                .toList();
+        // The history may have another branch at the last event's position.
+        MergedRange withGap = range.toBuilder()
+                .setArchivedPosition(Math.min(range.getArchivedPosition(), range.getLastPosition() - 1))
+                .build();
+        return fingerprints.isEmpty() ? Optional.empty() : Optional.of(createGapRecord(withGap, fingerprints));
     }
 
     private static MergedRange convertRebuild(StoreRebuild rebuild) {

@@ -134,6 +134,8 @@ record PageSalvager(
         PageComparison comparison = new PageComparison(page, storage, extents);
         List<RecordedOperation> missing =
                 new PendingLineScanner().dropNeedlessResolutions(comparison.getMissingOperations(), storage, extents);
+        List<RecordedOperation> appended =
+                missing.isEmpty() ? missing : VoidMatcher.matchVoids(missing, storage, extents);
         Optional<MergeRecord> superseded = createSupersededRecord(page, comparison, missing);
         long cursor = shards.getFirst().getSession().getCursor();
         List<List<MergeRecord>> recordsByShard = new ArrayList<>();
@@ -144,6 +146,11 @@ record PageSalvager(
             for (PageEvidence evidence : listEvidence(page, comparison, shard)) {
                 evidence.createRecord(history).ifPresent(records::add);
                 allEvidence.add(evidence);
+            }
+            if (page.source().getIsInDoubt()) {
+                MergedRanges.listRanges(shard)
+                        .forEach(range ->
+                                MergedRanges.assumeMergedByTime(range, appended).ifPresent(records::add));
             }
             recordsByShard.add(records);
             HistoryReport report = new HistoryReport(shard, recordsByShard.size(), shards.size());
@@ -159,11 +166,7 @@ record PageSalvager(
                 commands,
                 missing.isEmpty()
                         ? null
-                        : encodeBlock(
-                                page.header().getStore(),
-                                history.getPosition(),
-                                cursor,
-                                VoidMatcher.matchVoids(missing, storage, extents)),
+                        : encodeBlock(page.header().getStore(), history.getPosition(), cursor, appended),
                 new SalvagedPage(
                         missing.size(),
                         comparison.countReusedIdentities(),

@@ -83,6 +83,20 @@ class DamagedDiskSalvageTest extends SalvageFixture {
     }
 
     @Test
+    void aRequestInDoubtThatTheShardsHaveMergedCountsOnce() throws IOException {
+        SimulatedDisk disk = copyDiskWithoutEventsOf(() -> sellItems(1, 10));
+        cut.heal();
+        cut = blockUploads();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/items/apple", null).get("sold").asLong()).isEqualTo(SALE_COUNT + 10);
+        eraseFile(disk, "snapshot/manifest");
+
+        rebuildFromDisks(disk);
+
+        assertRecovered(SALE_COUNT + 10);
+    }
+
+    @Test
     void aRefusalOnAnotherDiskSettlesARequestInDoubt() throws IOException {
         SimulatedDisk disk = copyDiskWithoutEventsOf(() ->
                 assertThat(client.awaitAnswer(createSale(100_000)).status()).isEqualTo(409));

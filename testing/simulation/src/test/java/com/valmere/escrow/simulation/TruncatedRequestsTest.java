@@ -95,6 +95,28 @@ class TruncatedRequestsTest extends SalvageFixture {
                 .isEqualTo(8);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeliveryThatTheShardsHaveMergedCountsOnce(boolean isOtherBranchArchived) {
+        SimulatedNetwork.Cut uploads = blockUploads();
+        forkAtAcknowledgement(createWrite(1, "/v1/deliveries", Map.of("lines", createLines(70))), leader);
+        uploads.heal();
+        if (isOtherBranchArchived) {
+            SimulatedNetwork.Cut reports = blockReports();
+            sellItems(1, 10);
+            simulator.runFor(UPLOAD_TIME_MS);
+            reports.heal();
+        }
+        restartLeader();
+        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(STOCK + 70);
+        assertThat(listFindings()).anyMatch(finding -> finding.contains("may have been acknowledged"));
+
+        salvageStore();
+
+        assertRecovered(isOtherBranchArchived ? 10 : 0);
+    }
+
     @Test
     void aSaleOfAnEarlierGenerationIsSalvaged() {
         forkAtAcknowledgement(createSale(1), leader);
@@ -185,6 +207,7 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     private void salvageTruncatedRequest() {
         assertThat(listFindings()).singleElement().asString().contains("may have been acknowledged");
+        assertThat(salvage.listNodesWithPreservedLogs(1)).containsExactly(leader.getId());
         salvageStore();
         simulator.runFor(UPLOAD_TIME_MS);
         assertThat(listPreservedFiles(leader.getId())).isEmpty();

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
 
@@ -67,6 +68,25 @@ class ArchiveTest {
                     .contains("store-2-1: selling")
                     .doesNotContain("store-3-1");
         }
+    }
+
+    @Test
+    @DedicatedChain
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    void unreadableTruncatedEntriesFailTheAuditAndTheRetirementUntilASalvage(TestChain chain) throws IOException {
+        Files.writeString(getDataDirectory(chain, NodeId.ofStore(1, 2)).resolve("raft-truncated/1-2-3.entries"), "?");
+
+        assertThat(List.of(
+                        chain.runCommand("audit"),
+                        chain.runCommand("store", "retire", "--store", 1),
+                        chain.runCommand("store", "salvage")))
+                .allSatisfy(result -> {
+                    assertThat(result.exitCode()).isEqualTo(1);
+                    assertThat(result.output()).contains("store-1-2");
+                });
+
+        chain.runCommand("audit", "--strict").requireSuccess();
+        chain.runCommand("store", "retire", "--store", 1).requireSuccess();
     }
 
     @Test
