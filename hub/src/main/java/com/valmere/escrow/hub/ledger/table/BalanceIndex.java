@@ -1,6 +1,5 @@
 package com.valmere.escrow.hub.ledger.table;
 
-import com.valmere.escrow.replication.PagedLongs;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
@@ -11,11 +10,11 @@ import java.util.Arrays;
 final class BalanceIndex {
     static final int ABSENT = -1;
 
-    private final PagedLongs rows;
+    private final PagedRows rows;
     private long[] slots = new long[16];
     private int size;
 
-    BalanceIndex(PagedLongs rows) {
+    BalanceIndex(PagedRows rows) {
         this.rows = rows;
     }
 
@@ -23,7 +22,7 @@ final class BalanceIndex {
         int hash = hashKey(key);
         for (int slot = findCandidateSlot(hash, hash); ; slot = findCandidateSlot(hash, slot + 1)) {
             int index = getIndex(slot);
-            if (index == ABSENT || rows.get(index * Escrow.ROW_SIZE + Escrow.KEY) == key) {
+            if (index == ABSENT || rows.get(index, Escrow.KEY) == key) {
                 return index;
             }
         }

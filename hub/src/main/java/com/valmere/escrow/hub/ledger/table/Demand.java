@@ -54,8 +54,7 @@ public final class Demand {
 
     /** Returns what {@code holder} sold within the window. */
     public double getUnits(Holder holder) {
-        int cell = item.findCell(holder);
-        return cell == Cells.ABSENT ? 0 : item.cells.getDemand(cell);
+        return item.selectCell(holder) ? Cells.getDemand(item.getCellField(Cells.HEADER)) : 0;
     }
 
     /** Returns what all stores sold within the window. */
@@ -77,9 +76,10 @@ public final class Demand {
     }
 
     private void setUnits(Holder holder, double units) {
-        int cell = item.getOrAddCell(holder);
-        set(TOTAL, Math.max(0, getTotal() + units - item.cells.getDemand(cell)));
-        item.cells.setDemand(cell, units);
+        item.selectOrAddCell(holder);
+        long header = item.getCellField(Cells.HEADER);
+        set(TOTAL, Math.max(0, getTotal() + units - Cells.getDemand(header)));
+        item.setCellField(Cells.HEADER, Cells.replaceDemand(header, units));
     }
 
     private void decayDailySums(long nowMs) {
@@ -88,8 +88,11 @@ public final class Demand {
             return;
         }
         double decay = StrictMath.exp(-elapsedMs / DAY_MS);
-        Cells cells = item.cells;
-        cells.forEach(item.get(Escrow.CELL_TABLE), cell -> cells.setDemand(cell, cells.getDemand(cell) * decay));
+        PagedRows cellRows = item.cells.rows();
+        item.cells.forEach(item.get(Escrow.CELL_TABLE), cell -> {
+            long header = cellRows.get(cell, Cells.HEADER);
+            cellRows.set(cell, Cells.HEADER, Cells.replaceDemand(header, Cells.getDemand(header) * decay));
+        });
         set(TOTAL, getTotal() * decay);
         set(WINDOW_MS, get(WINDOW_MS) * decay + DAY_MS * (1 - decay));
         set(DECAYED_AT_MS, nowMs);

@@ -1,13 +1,13 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.replication.PagedLongs;
 import java.util.function.IntConsumer;
 
 /**
  * One key's balance and slices: an item's stock, an account's points or a gift card's money.
  *
- * <p>An instance is a short-lived view of a row of an {@link EscrowTable}. It enforces no protocol rule.
+ * <p>An instance is a short-lived view of a row of an {@link EscrowTable}. It enforces no protocol rule, and must
+ * not outlive the command or the query that created it.
  */
 public sealed class Escrow permits Item {
     static final int KEY = 0;
@@ -19,13 +19,13 @@ public sealed class Escrow permits Item {
     private static final int IMPORTED = 6;
     static final int CELL_TABLE = 7;
 
-    /** A row of snapshot version 1 lacks the later fields. */
-    static final int V1_ROW_SIZE = 8;
+    
 
     private static final int TOTAL_STANDBY = 8;
     static final int ROW_SIZE = 9;
 
-    private static final int FLAG_BIT_COUNT = 8;
+    private static final long[] NO_PAGE = {};
+ private static final int FLAG_BIT_COUNT = 8;
     private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
@@ -53,13 +53,20 @@ public sealed class Escrow permits Item {
     }
 
     final Cells cells;
-    private final PagedLongs rows;
-    private final int address;
+    private final long[] page;
+    private final int offset;
 
-    Escrow(PagedLongs rows, int address, Cells cells) {
-        this.rows = rows;
-        this.address = address;
+    // The cell that selectCell found last. A merge reads one store's cell a dozen times.
+    private long selectedTable;
+    private int selectedStore;
+    private long[] cellPage;
+    private int cellOffset;
+
+    Escrow(PagedRows rows, int row, Cells cells) {
+        this.page = rows.getPage(row);
+        this.offset = rows.getOffset(row);
         this.cells = cells;
+        this.cellPage = NO_PAGE;
     }
 
     public long getKey() {
@@ -163,41 +170,37 @@ public sealed class Escrow permits Item {
 
     /** Returns the store's whole slice. */
     public long getHeld(Holder holder) {
-        int cell = findCell(holder);
-        return cell == Cells.ABSENT ? getImplicitHeld(holder) : cells.get(cell, Cells.HELD);
+        return selectCell(holder) ? getCellField(Cells.HELD) : getImplicitHeld(holder);
     }
 
     /** Returns the part of the slice that the store may spend while it is live. */
     public long getExclusive(Holder holder) {
-        int cell = findCell(holder);
-        return cell == Cells.ABSENT
-                ? getImplicitHeld(holder)
-                : cells.get(cell, Cells.HELD) - cells.get(cell, Cells.STANDBY);
+        return selectCell(holder) ? getCellField(Cells.HELD) - getCellField(Cells.STANDBY) : getImplicitHeld(holder);
     }
 
     public void setHeld(Holder holder, long held) {
         if (held < 0) {
             throw new IllegalArgumentException("key " + getKey() + ", store " + holder.getStore() + ": held " + held);
         }
-        int cell = getOrAddCell(holder);
-        addTotalHeld(held - cells.get(cell, Cells.HELD));
-        cells.set(cell, Cells.HELD, held);
+        selectOrAddCell(holder);
+        addTotalHeld(held - getCellField(Cells.HELD));
+        setCellField(Cells.HELD, held);
     }
 
     /** Returns the rest of the slice. It is negative while a promotion is in flight to a store that lacks the units. */
     public long getStandby(Holder holder) {
-        return getCellField(holder, Cells.STANDBY);
+        return selectCell(holder) ? getCellField(Cells.STANDBY) : 0;
     }
 
     public void setStandby(Holder holder, long standby) {
-        int cell = getOrAddCell(holder);
-        add(TOTAL_STANDBY, standby - cells.get(cell, Cells.STANDBY));
-        cells.set(cell, Cells.STANDBY, standby);
+        selectOrAddCell(holder);
+        add(TOTAL_STANDBY, standby - getCellField(Cells.STANDBY));
+        setCellField(Cells.STANDBY, standby);
     }
 
     /** Returns whether the store has ever had an explicit slice or demand. */
     public boolean hasCell(Holder holder) {
-        return findCell(holder) != Cells.ABSENT;
+        return selectCell(holder);
     }
 
     public int getCellCount() {
@@ -221,31 +224,48 @@ public sealed class Escrow permits Item {
         add(TOTAL_HELD, quantity);
     }
 
-    final int findCell(Holder holder) {
-        return cells.find(get(CELL_TABLE), holder.getStore());
-    }
-
-    final long getCellField(Holder holder, int field) {
-        int cell = findCell(holder);
-        return cell == Cells.ABSENT ? 0 : cells.get(cell, field);
-    }
-
-    final int getOrAddCell(Holder holder) {
-        int cell = findCell(holder);
-        if (cell == Cells.ABSENT) {
-            set(CELL_TABLE, cells.insert(get(CELL_TABLE), holder.getStore()));
-            cell = findCell(holder);
-            cells.set(cell, Cells.HELD, getImplicitHeld(holder));
+    /** Points {@link #getCellField} and {@link #setCellField} at the store's cell. Returns false if it has none. */
+    final boolean selectCell(Holder holder) {
+        if (holder.getStore() != selectedStore || get(CELL_TABLE) != selectedTable) {
+            lookUpCell(holder.getStore());
         }
-        return cell;
+        return cellOffset != Cells.ABSENT;
+    }
+
+    final void selectOrAddCell(Holder holder) {
+        if (!selectCell(holder)) {
+            addCell(holder);
+        }
+    }
+
+    private void addCell(Holder holder) {
+        set(CELL_TABLE, cells.insert(get(CELL_TABLE), holder.getStore()));
+        lookUpCell(holder.getStore());
+        setCellField(Cells.HELD, getImplicitHeld(holder));
+    }
+
+    private void lookUpCell(int store) {
+        selectedStore = store;
+        selectedTable = get(CELL_TABLE);
+        int cell = cells.find(selectedTable, store);
+        cellPage = cell == Cells.ABSENT ? NO_PAGE : cells.rows().getPage(cell);
+        cellOffset = cell == Cells.ABSENT ? Cells.ABSENT : cells.rows().getOffset(cell);
+    }
+
+    final long getCellField(int field) {
+        return cellPage[cellOffset + field];
+    }
+
+    final void setCellField(int field, long value) {
+        cellPage[cellOffset + field] = value;
     }
 
     final long get(int field) {
-        return rows.get(address + field);
+        return page[offset + field];
     }
 
     final void set(int field, long value) {
-        rows.set(address + field, value);
+        page[offset + field] = value;
     }
 
     final void add(int field, long quantity) {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.replication.PagedLongs;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -17,10 +16,9 @@ public final class EscrowTable {
 
     private final int shard;
     private final int shardCount;
-    private final PagedLongs itemRows;
-    private final PagedLongs balanceRows;
-    private final PagedLongs balanceCellMemory;
-    private final PagedLongs itemCellMemory;
+    private final PagedRows itemRows;
+    private final PagedRows balanceRows;
+    
     private final Cells balanceCells;
     private final Cells itemCells;
 
@@ -32,24 +30,21 @@ public final class EscrowTable {
     private long prefetchSink;
 
     public EscrowTable(int shard, int shardCount) {
-        this(shard, shardCount, new PagedLongs(), new PagedLongs(), new PagedLongs(), new PagedLongs());
+        this(shard, shardCount, new PagedRows(Item.ITEM_ROW_SIZE), new PagedRows(Escrow.ROW_SIZE), new PagedRows(Cells.BALANCE_CELL_SIZE), new PagedRows(Cells.ITEM_CELL_SIZE));
     }
 
     private EscrowTable(
             int shard,
             int shardCount,
-            PagedLongs itemRows,
-            PagedLongs balanceRows,
-            PagedLongs balanceCellMemory,
-            PagedLongs itemCellMemory) {
+            PagedRows itemRows,
+            PagedRows balanceRows,
+            PagedRows balanceCellRows, PagedRows itemCellRows) {
         this.shard = shard;
         this.shardCount = shardCount;
         this.itemRows = itemRows;
         this.balanceRows = balanceRows;
-        this.balanceCellMemory = balanceCellMemory;
-        this.itemCellMemory = itemCellMemory;
-        this.balanceCells = new Cells(balanceCellMemory, Cells.BALANCE_CELL_SIZE);
-        this.itemCells = new Cells(itemCellMemory, Cells.ITEM_CELL_SIZE);
+        this.balanceCells = new Cells(balanceCellRows);
+ this.itemCells = new Cells(itemCellRows);
         this.balanceIndex = new BalanceIndex(balanceRows);
     }
 
@@ -91,21 +86,19 @@ public final class EscrowTable {
         long[] cellTables = new long[keys.length];
         for (int i = 0; i < keys.length; i++) {
             if (Keys.isItem(keys[i])) {
-                int address = indexes[i] * Item.ITEM_ROW_SIZE;
-                cellTables[i] = itemRows.get(address + Escrow.CELL_TABLE);
-                prefetchSink += itemRows.get(address) + itemRows.get(address + Item.ITEM_ROW_SIZE - 1);
+                cellTables[i] = itemRows.get(indexes[i], Escrow.CELL_TABLE);
+prefetchSink += itemRows.get(indexes[i], 0) + itemRows.get(indexes[i], 15) + itemRows.get(indexes[i], Item.ITEM_ROW_SIZE - 1);
             } else if (indexes[i] != BalanceIndex.ABSENT) {
-                int address = indexes[i] * Escrow.ROW_SIZE;
-                prefetchSink += balanceRows.get(address) + balanceRows.get(address + Escrow.ROW_SIZE - 1);
+                prefetchSink += balanceRows.get(indexes[i], 0) + balanceRows.get(indexes[i], Escrow.ROW_SIZE - 1);
             }
         }
         for (long cellTable : cellTables) {
-            prefetchSink += itemCells.readFirstProbe(cellTable, holder.getStore());
+            prefetchSink += itemCells.readFirstProbes(cellTable, holder.getStore());
         }
     }
 
     public int getItemCount() {
-        return itemRows.getSize() / Item.ITEM_ROW_SIZE;
+        return itemRows.getRowCount();
     }
 
     public Item getItem(int index) {
@@ -113,18 +106,18 @@ public final class EscrowTable {
     }
 
     public Item addItem() {
-        Item item = getItem(itemRows.append(Item.ITEM_ROW_SIZE) / Item.ITEM_ROW_SIZE);
+        Item item = getItem(itemRows.appendRows(1));
         item.set(Escrow.KEY, Keys.ofItem(item.getIndex(), shard, shardCount));
         item.setOversellLimit(Item.DEFAULT_OVERSELL_LIMIT);
         return item;
     }
 
     public int getBalanceCount() {
-        return balanceRows.getSize() / Escrow.ROW_SIZE;
+        return balanceRows.getRowCount();
     }
 
     public Escrow getBalance(int index) {
-        return new Escrow(balanceRows, index * Escrow.ROW_SIZE, balanceCells);
+        return new Escrow(balanceRows, index, balanceCells);
     }
 
     public int getBalanceIndex(long key) {
@@ -137,7 +130,7 @@ public final class EscrowTable {
     }
 
     public Escrow addBalance(long key) {
-        int index = balanceRows.append(Escrow.ROW_SIZE) / Escrow.ROW_SIZE;
+        int index = balanceRows.appendRows(1);
         balanceIndex.add(key, index);
         Escrow escrow = getBalance(index);
         escrow.set(Escrow.KEY, key);
@@ -145,7 +138,7 @@ public final class EscrowTable {
     }
 
     public long getSizeBytes() {
-        return getMemories().stream().mapToLong(PagedLongs::getSize).sum() * Long.BYTES;
+        return getMemories().stream().mapToLong(PagedRows::getSizeBytes).sum();
     }
 
     /** Returns a copy that another thread may read by index until {@link #releaseFrozenCopy} is called here. */
@@ -155,23 +148,22 @@ public final class EscrowTable {
                 shardCount,
                 itemRows.freeze(),
                 balanceRows.freeze(),
-                balanceCellMemory.freeze(),
-                itemCellMemory.freeze());
+                balanceCells.rows().freeze(), itemCells.rows().freeze());
     }
 
     public void releaseFrozenCopy() {
-        getMemories().forEach(PagedLongs::releaseFrozenCopy);
+        getMemories().forEach(PagedRows::releaseFrozenCopy);
     }
 
     public void writeTo(DataOutput output) throws IOException {
-        for (PagedLongs memory : getMemories()) {
+        for (PagedRows memory : getMemories()) {
             memory.writeTo(output);
         }
     }
 
     /** Fills this table, which must be empty. */
     public void readFrom(DataInput input) throws IOException {
-        for (PagedLongs memory : getMemories()) {
+        for (PagedRows memory : getMemories()) {
             memory.readFrom(input);
         }
         for (int index = 0; index < getBalanceCount(); index++) {
@@ -179,32 +171,12 @@ public final class EscrowTable {
         }
     }
 
-    /** Fills this table from a snapshot of version 1, which has shorter rows and cells, and all cells in one memory. */
+    /** Fills this table, which must be empty, from a snapshot of version 1. */
     public void readVersion1From(DataInput input) throws IOException {
-        List<PagedLongs> old = List.of(new PagedLongs(), new PagedLongs(), new PagedLongs());
-        for (PagedLongs memory : old) {
-            memory.readFrom(input);
-        }
-        Cells oldCells = new Cells(old.get(2), Cells.V1_CELL_SIZE);
-        migrateRows(old.get(0), Item.TOTAL_STOCK - Escrow.ROW_SIZE, oldCells, _ -> addItem());
-        migrateRows(old.get(1), 0, oldCells, this::addBalance);
+        Version1Table.readInto(this, input);
     }
 
-    private static void migrateRows(
-            PagedLongs oldRows, int itemFieldCount, Cells oldCells, LongFunction<Escrow> addRow) {
-        for (int address = 0; address < oldRows.getSize(); address += Escrow.V1_ROW_SIZE + itemFieldCount) {
-            Escrow row = addRow.apply(oldRows.get(address + Escrow.KEY));
-            for (int field = 0; field < Escrow.V1_ROW_SIZE; field++) {
-                row.set(field, oldRows.get(address + field));
-            }
-            for (int field = 0; field < itemFieldCount; field++) {
-                row.set(Escrow.ROW_SIZE + field, oldRows.get(address + Escrow.V1_ROW_SIZE + field));
-            }
-            row.set(Escrow.CELL_TABLE, row.cells.moveTable(oldCells, row.get(Escrow.CELL_TABLE)));
-        }
-    }
-
-    private List<PagedLongs> getMemories() {
-        return List.of(itemRows, balanceRows, balanceCellMemory, itemCellMemory);
+    private List<PagedRows> getMemories() {
+        return List.of(itemRows, balanceRows, balanceCells.rows(), itemCells.rows());
     }
 }

@@ -1,7 +1,6 @@
 package com.valmere.escrow.hub.ledger.table;
 
 import com.valmere.escrow.protocol.block.CatalogSegments;
-import com.valmere.escrow.replication.PagedLongs;
 
 /**
  * An item's stock, with its totals, each store's stock record, and the demand that the shard has learned.
@@ -19,8 +18,7 @@ public final class Item extends Escrow {
     private static final int OVERSELL_LIMIT = ROW_SIZE + 4;
     private static final int TRIM_BALANCE = ROW_SIZE + 5;
     static final int FIRST_DEMAND_FIELD = ROW_SIZE + 6;
-    /** A row of snapshot version 1 lacks the fields from this one on. */
-    static final int TOTAL_STOCK = FIRST_DEMAND_FIELD + Demand.FIELD_COUNT;
+    private static final int TOTAL_STOCK = FIRST_DEMAND_FIELD + Demand.FIELD_COUNT;
 
     private static final int LOCATED = TOTAL_STOCK + 1;
     /** The first and the last store whose initial share has an extra unit, in the high and the low half. */
@@ -35,8 +33,8 @@ public final class Item extends Escrow {
 
     private final int index;
 
-    Item(PagedLongs rows, int index, Cells cells) {
-        super(rows, index * ITEM_ROW_SIZE, cells);
+    Item(PagedRows rows, int index, Cells cells) {
+        super(rows, index, cells);
         this.index = index;
     }
 
@@ -112,21 +110,20 @@ public final class Item extends Escrow {
     }
 
     public void markCountedBy(Holder holder) {
-        cells.setFlag(getOrAddCell(holder), Cells.COUNTED_FLAG);
+        setCellFlag(holder, Cells.COUNTED_FLAG);
     }
 
     /** Returns the store's stock record. Below zero, the record was wrong or the store sold unlocated units. */
     public long getStock(Holder holder) {
-        return getCellField(holder, Cells.STOCK);
+        return selectCell(holder) ? getCellField(Cells.STOCK) : 0;
     }
 
     /** Changes the store's stock record, but not the balance, and returns the new record. */
     public long addStock(Holder holder, long quantity) {
-        int cell = getOrAddCell(holder);
-        long oldStock = cells.get(cell, Cells.STOCK);
+        setCellFlag(holder, Cells.CARRIED_FLAG);
+        long oldStock = getCellField(Cells.STOCK);
         long stock = Quantities.add(oldStock, quantity);
-        cells.setFlag(cell, Cells.CARRIED_FLAG);
-        cells.set(cell, Cells.STOCK, stock);
+        setCellField(Cells.STOCK, stock);
         add(TOTAL_STOCK, stock - oldStock);
         add(LOCATED, Math.max(0, stock) - Math.max(0, oldStock));
         return stock;
@@ -213,7 +210,11 @@ public final class Item extends Escrow {
     }
 
     private boolean hasCellFlag(Holder holder, long flag) {
-        int cell = findCell(holder);
-        return cell != Cells.ABSENT && cells.hasFlag(cell, flag);
+        return selectCell(holder) && (getCellField(Cells.HEADER) & flag) != 0;
+    }
+
+    private void setCellFlag(Holder holder, long flag) {
+        selectOrAddCell(holder);
+        setCellField(Cells.HEADER, getCellField(Cells.HEADER) | flag);
     }
 }
