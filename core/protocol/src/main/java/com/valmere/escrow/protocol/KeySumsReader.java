@@ -6,18 +6,21 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** Reads what {@link KeySumsBuilder} wrote. */
+/** Reads what {@link KeySumsBuilder} wrote, one key at a time. */
 public final class KeySumsReader {
-    private static final int BATCH_SIZE = 64;
+    
 
     /** Thirteen varints of ten bytes. */
     private static final int MAX_ROW_SIZE_BYTES = 130;
 
     private final CodedInputStream input;
-    private long key;
+    private final int keyCount;
+ private int readCount;
+ private long key;
     private int mask;
 
-    private KeySumsReader(KeySums sums) {
+    public KeySumsReader(KeySums sums) {
+ this.keyCount = sums.getKeyCount();
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.input = CodedInputStream.newInstance(sums.getRows().toByteArray());
     }
@@ -31,37 +34,33 @@ public final class KeySumsReader {
         return sums.getKeyCount() >= sizeBytes / MAX_ROW_SIZE_BYTES && sums.getKeyCount() <= sizeBytes;
     }
 
+    /** Calls {@code consumer} once per key, always with the same instance. It throws like {@link #readNext}. */
+    public static void forEach(KeySums sums, Consumer<KeySum> consumer) {
+        KeySumsReader reader = new KeySumsReader(sums);
+        KeySum sum = new KeySum();
+        while (reader.readNext(sum)) {
+            consumer.accept(sum);
+        }
+    }
+
     /**
-     * Calls {@code consumer} once per key, with instances that are reused afterwards.
+     * Overwrites {@code sum} with the next key's sums, or returns false after the last key.
      *
      * @throws IllegalArgumentException if the rows are malformed, or are not {@code key_count} many
      */
-    public static void forEach(KeySums sums, Consumer<KeySum> consumer) {
-        forEach(sums, _ -> {}, consumer);
-    }
-
-    /** Also passes each batch of keys to {@code prefetcher} before their sums go to {@code consumer}. */
-    public static void forEach(KeySums sums, Consumer<long[]> prefetcher, Consumer<KeySum> consumer) {
-        KeySumsReader reader = new KeySumsReader(sums);
-        KeySum[] batch = new KeySum[Math.clamp(sums.getKeyCount(), 0, BATCH_SIZE)];
-        Arrays.setAll(batch, _ -> new KeySum());
+    public boolean readNext(KeySum sum) {
         try {
-            for (int remainingCount = sums.getKeyCount(); remainingCount > 0; remainingCount -= BATCH_SIZE) {
-                long[] keys = new long[Math.min(BATCH_SIZE, remainingCount)];
-                for (int i = 0; i < keys.length; i++) {
-                    reader.readRow(batch[i]);
-                    keys[i] = batch[i].key;
-                }
-                prefetcher.accept(keys);
-                for (int i = 0; i < keys.length; i++) {
-                    consumer.accept(batch[i]);
-                }
+            if (readCount < keyCount) {
+                readCount++;
+                readRow(sum);
+                return true;
             }
-            if (sums.getKeyCount() < 0 || !reader.input.isAtEnd()) {
-                throw new IllegalArgumentException("the rows do not end after key_count " + sums.getKeyCount());
+            if (keyCount < 0 || !input.isAtEnd()) {
+                throw new IllegalArgumentException("the rows do not end after key_count " + keyCount);
             }
+            return false;
         } catch (IOException e) {
-            throw new IllegalArgumentException("the rows end before key_count " + sums.getKeyCount(), e);
+            throw new IllegalArgumentException("the rows end before key_count " + keyCount, e);
         }
     }
 

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger;
+import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.allocation.AllocationPolicy;
@@ -122,7 +123,7 @@ final class Shard {
                 sessions,
                 sessionCommands,
                 accounts,
-                new SumApplier.Parts(table, accounts, refills, counts, sellOutDetector, watchedKeys, clock),
+                new SumApplier.Parts(accounts, refills, counts, sellOutDetector, watchedKeys, clock, new SumBatch(table, accounts)),
                 borrows,
                 denials,
                 settlement,

@@ -1,4 +1,6 @@
 package com.valmere.escrow.hub.ledger.allocation;
+import java.util.function.Consumer;
+import com.valmere.escrow.hub.ledger.table.RowBatch;
 
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -23,6 +25,7 @@ import java.util.stream.LongStream;
  */
 public final class WatchedKeys {
     private final EscrowTable table;
+ private final RowBatch batch;
     private final LongSet itemKeys = new LongOpenHashSet();
     private final LongSet balanceKeys = new LongOpenHashSet();
     private final LongSortedSet touchedKeys = new LongAVLTreeSet();
@@ -35,6 +38,7 @@ public final class WatchedKeys {
 
     public WatchedKeys(EscrowTable table) {
         this.table = table;
+ this.batch = new RowBatch(table);
     }
 
     /** Returns the keys in an order that differs between replicas. */
@@ -63,13 +67,13 @@ public final class WatchedKeys {
 
     /** Call after changing a session's mode, which affects only the keys that it holds. */
     public void touchHeldBy(Session session) {
-        LongConsumer touchIfHeld = key -> {
-            if (session.holdsSlice(table.get(key))) {
-                touchedKeys.add(key);
+        Consumer<Escrow> touchIfHeld = escrow -> {
+            if (session.holdsSlice(escrow)) {
+                touchedKeys.add(escrow.getKey());
             }
         };
-        itemKeys.forEach(touchIfHeld);
-        getBalanceKeys(session.getStore()).forEach(touchIfHeld);
+        batch.forEachRow(itemKeys.iterator(), session, touchIfHeld);
+        batch.forEachRow(getBalanceKeys(session.getStore()).iterator(), session, touchIfHeld);
     }
 
     /** Reviews each touched key. {@code review} returns whether the key must stay watched. */

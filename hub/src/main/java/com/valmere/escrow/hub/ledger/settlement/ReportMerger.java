@@ -185,7 +185,8 @@ public record ReportMerger(
         LongList cancelledKeys =
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 
-        LongSortedSet claimedKeys = applySums(session, reports, isNewEpoch);
+        SumApplier applier = applySums(session, reports, isNewEpoch);
+ LongSortedSet claimedKeys = applier.getOverdrawnKeys();
         if (isNewEpoch) {
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
@@ -194,10 +195,10 @@ public record ReportMerger(
         parts.counts().foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
 
+        if (session.hasOpenClaims()) {
+            applier.forEachDebit((key, quantity) -> settlement.addSpending(key, session, quantity));
+        }
         for (Report report : reports) {
-            if (session.hasOpenClaims()) {
-                KeySumsReader.forEach(report.getSums(), sum -> addClaimedSpending(session, sum));
-            }
             report.getIntentsList().forEach(intent -> accounts.decideIntent(intent, session));
             report.getSupplierChargesList().forEach(charge -> addCharge(session, charge));
         }
@@ -208,14 +209,13 @@ public record ReportMerger(
         sessions.markForReview(session);
     }
 
-    /** Returns the overdrawn keys. */
-    private LongSortedSet applySums(Session session, List<Report> reports, boolean isNewEpoch) {
+    private SumApplier applySums(Session session, List<Report> reports, boolean isNewEpoch) {
         SumApplier applier = new SumApplier(parts, session, isNewEpoch);
         for (int i = 0; i < reports.size(); i++) {
             applier.applyWithGrants(reports.get(i).getSums(), i == reports.size() - 1);
             workCounts.mergedEntryCount += reports.get(i).getSums().getKeyCount();
         }
-        return applier.getOverdrawnKeys();
+        return applier;
     }
 
     private void repeatCancelledWork(Escrow escrow, Session session) {
@@ -226,13 +226,6 @@ public record ReportMerger(
             }
         } else {
             parts.refills().balanceSlices().restoreReserve(escrow, session);
-        }
-    }
-
-    private void addClaimedSpending(Session session, KeySum sum) {
-        long debits = Quantities.add(sum.spent, sum.overdraft);
-        if (debits > 0) {
-            settlement.addSpending(sum.key, session, debits);
         }
     }
 

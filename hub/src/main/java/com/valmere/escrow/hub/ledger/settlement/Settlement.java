@@ -63,11 +63,29 @@ public final class Settlement {
     }
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
+        if (escrow instanceof Item item && item.mayHaveStandby() && isShortagePartitioned(item)) {
+            return;
+        }
         List<Session> liveHolders = getLiveHolders(escrow);
         if (isInDeficit(escrow, liveHolders)) {
             addClaim(escrow.getKey(), new Claim(session, session.getEpoch(), toStoreSet(liveHolders)));
             session.addOpenClaims(1);
         }
+    }
+
+    /**
+     * Returns true if the exclusive parts of partitioned stores cover the pool's shortage, which rules out a deficit. In a storm,
+     * every fence asks this for every overcommitted item. The shortage is small, so a few stores usually decide it.
+     */
+    private boolean isShortagePartitioned(Item item) {
+        long shortage = -item.getPool();
+        for (int slot = 0; shortage > 0 && slot < item.getCellSlotCount(); slot++) {
+            Session holder = sessions.find(item.getStoreInSlot(slot));
+            if (holder != null && !holder.isLive()) {
+                shortage -= item.getExclusive(holder);
+            }
+        }
+        return shortage <= 0;
     }
 
     /** Adds to the store's latest claim on the key, if it has one. */

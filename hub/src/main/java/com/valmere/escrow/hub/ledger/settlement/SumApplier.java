@@ -1,4 +1,8 @@
 package com.valmere.escrow.hub.ledger.settlement;
+import com.valmere.escrow.hub.ledger.table.Quantities;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
@@ -16,23 +20,29 @@ import com.valmere.escrow.protocol.wire.KeySums;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
-/** Applies the per-key sums of one merge, which may have several reports, and makes the grants that follow from them. */
+/**
+ * The merge kernel: applies the per-key sums of one merge, which may have several reports, and makes the grants that follow
+ * from them.  journal/storm-merge.md has its cost.
+ */
 public final class SumApplier {
-    /** The parts of the shard that every merge uses. */
+    /** What every merge uses: parts of the shard, and the buffers of a batch. */
     public record Parts(
-            EscrowTable table,
             Accounts accounts,
             Refills refills,
             Counts counts,
             SellOutDetector sellOutDetector,
             WatchedKeys watchedKeys,
-            LedgerClock clock) {}
+            LedgerClock clock,
+            SumBatch batch) {}
 
     private final Parts parts;
     private final Refills refills;
     private final Session session;
     private final boolean isBacklog;
     private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
+
+ /** Pairs of a key and a quantity. */
+ private final LongList debits = new LongArrayList();
 
     SumApplier(Parts parts, Session session, boolean isBacklog) {
         this.parts = parts;
@@ -46,14 +56,20 @@ public final class SumApplier {
         return overdrawnKeys;
     }
 
+    /** Passes each key that was debited, and the quantity, once for each report. */
+    void forEachDebit(LongLongBiConsumer consumer) {
+        for (int i = 0; i < debits.size(); i += 2) {
+            consumer.accept(debits.getLong(i), debits.getLong(i + 1));
+        }
+    }
+
     void applyWithoutGrants(KeySums sums) {
-        KeySumsReader.forEach(sums, sum -> applySum(parts.accounts().getOrCreateUnregistered(sum.key), sum));
+        parts.batch().forEachSum(sums, session, this::applySum);
     }
 
     /** A key's grants directly follow its sums, while its row is in the CPU cache. */
     void applyWithGrants(KeySums sums, boolean isLastReport) {
-        KeySumsReader.forEach(sums, keys -> parts.table().prefetch(keys, session), sum -> {
-            Escrow escrow = parts.accounts().getOrCreateUnregistered(sum.key);
+        parts.batch().forEachSum(sums, session, (escrow, sum) -> {
             long received = applySum(escrow, sum);
             if (escrow instanceof Item item) {
                 refillItem(item, sum, received, isLastReport);
@@ -76,6 +92,10 @@ public final class SumApplier {
         long received = escrow instanceof Item item ? applyItemSum(item, sum) : 0;
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
+        }
+        if (sum.spent > 0 || sum.overdraft > 0) {
+            debits.add(sum.key);
+            debits.add(Quantities.add(sum.spent, sum.overdraft));
         }
         parts.watchedKeys().touchIfNeeded(escrow);
         return received;

@@ -55,12 +55,7 @@ record Cells(PagedRows rows) {
     }
 
     void forEach(long table, IntConsumer cellConsumer) {
-        forEachInSlots(table, 0, getCapacity(table), cellConsumer);
-    }
-
-    /** Visits the cells in the slots {@code [firstSlot, endSlot)}. */
-    void forEachInSlots(long table, int firstSlot, int endSlot, IntConsumer cellConsumer) {
-        for (int cell = getFirstCell(table) + firstSlot; cell < getFirstCell(table) + endSlot; cell++) {
+        for (int cell = getFirstCell(table); cell < getFirstCell(table) + getCapacity(table); cell++) {
             if (getStore(cell) != 0) {
                 cellConsumer.accept(cell);
             }

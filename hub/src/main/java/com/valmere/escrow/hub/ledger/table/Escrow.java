@@ -216,6 +216,16 @@ public sealed class Escrow permits Item {
         cells.forEach(get(CELL_TABLE), cell -> storeConsumer.accept(cells.getStore(cell)));
     }
 
+    /** Returns the capacity of the key's hash table of cells: 0 or a power of two. */
+    public int getCellSlotCount() {
+        return Cells.getCapacity(get(CELL_TABLE));
+    }
+
+    /** Returns the store whose cell is in {@code slot}, or 0. */
+    public int getStoreInSlot(int slot) {
+        return cells.getStore(Cells.getCell(get(CELL_TABLE), slot));
+    }
+
     long getImplicitHeld(Holder holder) {
         return 0;
     }

@@ -16,18 +16,16 @@ public final class EscrowTable {
 
     private final int shard;
     private final int shardCount;
-    private final PagedRows itemRows;
-    private final PagedRows balanceRows;
+    final PagedRows itemRows;
+    final PagedRows balanceRows;
     
-    private final Cells balanceCells;
-    private final Cells itemCells;
+    final Cells balanceCells;
+    final Cells itemCells;
 
     /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
-    private final BalanceIndex balanceIndex;
+    final BalanceIndex balanceIndex;
 
-    /** Keeps the compiler from removing the reads of {@link #prefetch}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    
 
     public EscrowTable(int shard, int shardCount) {
         this(shard, shardCount, new PagedRows(Item.ITEM_ROW_SIZE), new PagedRows(Escrow.ROW_SIZE), new PagedRows(Cells.BALANCE_CELL_SIZE), new PagedRows(Cells.ITEM_CELL_SIZE));
@@ -56,7 +54,7 @@ public final class EscrowTable {
     /** Returns the row of a key that {@link #isValidKey} accepts, or null if it has none. */
     public @Nullable Escrow find(long key) {
         if (Keys.isItem(key)) {
-            return getItem(Keys.getItemIndex(key, shardCount));
+            return getItem(getItemIndex(key));
         }
         int index = balanceIndex.find(key);
         return index == BalanceIndex.ABSENT ? null : getBalance(index);
@@ -70,31 +68,8 @@ public final class EscrowTable {
         return escrow;
     }
 
-    /**
-     * Loads the rows of {@code keys}, and the holder's cells, into the CPU cache. Merging a key takes up to six
-     * dependent cache misses; in these short loops the misses of different keys overlap instead.
-     */
-    public void prefetch(long[] keys, Holder holder) {
-        for (long key : keys) {
-            prefetchSink += Keys.isItem(key) ? 0 : balanceIndex.readFirstProbe(key);
-        }
-        int[] indexes = new int[keys.length];
-        for (int i = 0; i < keys.length; i++) {
-            indexes[i] =
-                    Keys.isItem(keys[i]) ? Keys.getItemIndex(keys[i], shardCount) : balanceIndex.findCandidate(keys[i]);
-        }
-        long[] cellTables = new long[keys.length];
-        for (int i = 0; i < keys.length; i++) {
-            if (Keys.isItem(keys[i])) {
-                cellTables[i] = itemRows.get(indexes[i], Escrow.CELL_TABLE);
-prefetchSink += itemRows.get(indexes[i], 0) + itemRows.get(indexes[i], 15) + itemRows.get(indexes[i], Item.ITEM_ROW_SIZE - 1);
-            } else if (indexes[i] != BalanceIndex.ABSENT) {
-                prefetchSink += balanceRows.get(indexes[i], 0) + balanceRows.get(indexes[i], Escrow.ROW_SIZE - 1);
-            }
-        }
-        for (long cellTable : cellTables) {
-            prefetchSink += itemCells.readFirstProbes(cellTable, holder.getStore());
-        }
+    int getItemIndex(long itemKey) {
+        return Keys.getItemIndex(itemKey, shardCount);
     }
 
     public int getItemCount() {

@@ -16,6 +16,7 @@ import java.util.BitSet;
 final class PagedRows {
     private static final int PAGE_BITS = 9;
     private static final int ROWS_PER_PAGE = 1 << PAGE_BITS;
+ private static final int LONGS_PER_CACHE_LINE = 8;
 
     private final int rowSize;
     private final BitSet sharedPages = new BitSet();
@@ -55,6 +56,15 @@ final class PagedRows {
     /** Reads one field, and clones no page. */
     long get(int row, int field) {
         return pages[row >>> PAGE_BITS][getOffset(row) + field];
+    }
+
+    /** Reads a field in each cache line of {@code row}, and returns their sum. */
+    long readCacheLines(int row) {
+        long total = get(row, rowSize - 1);
+        for (int field = 0; field < rowSize - 1; field += LONGS_PER_CACHE_LINE) {
+            total += get(row, field);
+        }
+        return total;
     }
 
     void set(int row, int field, long value) {

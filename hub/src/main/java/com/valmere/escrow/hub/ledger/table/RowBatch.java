@@ -1,0 +1,105 @@
+package com.valmere.escrow.hub.ledger.table;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.Objects;
+import com.valmere.escrow.protocol.Keys;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+
+/**
+ * Finds the rows of several keys together. One key takes up to four dependent cache misses: its index slot, its row, a page
+ * of cells and a cell. Each step here is a short loop over all keys, in which the misses of different keys overlap.
+ */
+public final class RowBatch {
+    /** Small enough for the loaded lines to stay in the first-level cache. */
+    public static final int CAPACITY = 64;
+
+    private final EscrowTable table;
+    private final long[] keys = new long[CAPACITY];
+    private final boolean[] needsCell = new boolean[CAPACITY];
+    private final int[] indexes = new int[CAPACITY];
+    private final long[] cellTables = new long[CAPACITY];
+
+    /** Keeps the compiler from removing the reads of {@link #prefetchRows}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    public RowBatch(EscrowTable table) {
+        this.table = table;
+    }
+
+    /** @param key a key that {@link EscrowTable#isValidKey} accepts */
+    public void setKey(int position, long key, boolean isCellNeeded) {
+        keys[position] = key;
+        needsCell[position] = isCellNeeded;
+    }
+
+    /** Loads the rows of the first {@code count} keys, and the holder's cells that are needed, into the CPU cache. */
+    public void prefetchRows(int count, Holder holder) {
+        prefetchSink += readIndexSlots(count);
+        findIndexes(count);
+        prefetchSink += readRows(count);
+        prefetchSink += readCells(count, holder.getStore());
+    }
+
+    /** Returns a prefetched key's row, or null if it has none. */
+    public @Nullable Escrow findRow(int position) {
+        int index = indexes[position];
+        if (Keys.isItem(keys[position])) {
+            return table.getItem(index);
+        }
+        return index != BalanceIndex.ABSENT && table.balanceRows.get(index, Escrow.KEY) == keys[position]
+                ? table.getBalance(index)
+                : table.find(keys[position]);
+    }
+
+    /** Passes the row of each key, which must have one, to {@code consumer}. That must not use this batch. */
+    public void forEachRow(LongIterator keyIterator, Holder holder, Consumer<Escrow> consumer) {
+        while (keyIterator.hasNext()) {
+            int count = 0;
+            while (count < CAPACITY && keyIterator.hasNext()) {
+                setKey(count++, keyIterator.nextLong(), true);
+            }
+            prefetchRows(count, holder);
+            for (int i = 0; i < count; i++) {
+                consumer.accept(Objects.requireNonNull(findRow(i)));
+            }
+        }
+    }
+
+    private long readIndexSlots(int count) {
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            total += Keys.isItem(keys[i]) ? 0 : table.balanceIndex.readFirstProbe(keys[i]);
+        }
+        return total;
+    }
+
+    private void findIndexes(int count) {
+        for (int i = 0; i < count; i++) {
+            indexes[i] = Keys.isItem(keys[i]) ? table.getItemIndex(keys[i]) : table.balanceIndex.findCandidate(keys[i]);
+        }
+    }
+
+    private long readRows(int count) {
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            cellTables[i] = 0;
+            if (indexes[i] != BalanceIndex.ABSENT) {
+                PagedRows rows = Keys.isItem(keys[i]) ? table.itemRows : table.balanceRows;
+                cellTables[i] = rows.get(indexes[i], Escrow.CELL_TABLE);
+                total += rows.readCacheLines(indexes[i]);
+            }
+        }
+        return total;
+    }
+
+    private long readCells(int count, int store) {
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            if (needsCell[i]) {
+                total += (Keys.isItem(keys[i]) ? table.itemCells : table.balanceCells).readFirstProbes(cellTables[i], store);
+            }
+        }
+        return total;
+    }
+}
