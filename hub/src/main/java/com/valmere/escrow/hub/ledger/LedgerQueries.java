@@ -333,7 +333,7 @@ final class LedgerQueries {
                 .setMergedEntryCount(shard.workCounts.mergedEntryCount)
                 .setBorrowCount(shard.workCounts.borrowCount)
                 .setGrantCount(shard.workCounts.grantCount)
-                .setRecallCount(shard.workCounts.recallCount)
+                .setRecallCount(shard.workCounts.recallCount).setVisitedStoreCount(shard.workCounts.visitedStoreCount)
                 .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes())
                 .setStateSizeBytes(table.getSizeBytes())
                 .build();

@@ -44,10 +44,12 @@ public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Set
 
     /** Returns what the store should hold beyond its own goods. Demand for points and gift cards is unknown. */
     long getTarget(Escrow escrow, Session session) {
-        if (!(escrow instanceof Item item) || item.getUnassigned() == 0) {
-            return 0;
-        }
-        if (isRationed(item)) {
+        return escrow instanceof Item item && item.getUnassigned() > 0 ? getTarget(item, session, isRationed(item)) : 0;
+    }
+
+    /** Takes an item with unassigned units, and the result of {@link #isRationed}, which costs more than the rest. */
+    long getTarget(Item item, Session session, boolean isRationed) {
+        if (isRationed) {
             return rationing.getTarget(item, session);
         }
         // The split starts even, and follows demand as sales accumulate. No term depends on the speed of trading.

@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.allocation;
+import java.util.ArrayList;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
@@ -17,16 +18,16 @@ import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 
 /**
- * Moves items' slices towards their {@link SlicePlan}. A pass over one item visits all its stores, so items queue for one,
- * and each tick spends a fixed budget on the queue. Slices are recalled only for a store that is well below its plan, so
- * the directives follow the sales, and not the number of stores.
+ * Moves items' slices towards their {@link SlicePlan}, in passes on which each tick spends a bounded budget.
+ *
+ * <p>A sale costs nothing until it leaves its store low by the levels of the item's last full pass. A pass then plans only that
+ * store's {@linkplain PassQueue group}, with the units that the group and the pool have. A <em>full pass</em> plans all stores and
+ * sets new levels. It follows new stock, a borrow, or a group's failure to serve its own stores. So the work follows the sales,
+ * and not the number of stores.
  */
 public final class Rebalancer {
     private static final int STORE_VISITS_PER_TICK = 30_000;
-    /** A store is low when it lacks more than this fraction of its plan. */
-    private static final int LOW_DIVISOR = 4;
-
-    private record Request(int itemIndex, long ledgerIndex) {}
+    
 
     private final EscrowTable table;
     private final Sessions sessions;
@@ -34,10 +35,15 @@ public final class Rebalancer {
     private final Recalls recalls;
     private final WatchedKeys watchedKeys;
     private final LedgerClock clock;
-    private final ArrayDeque<Request> requests = new ArrayDeque<>();
-    private final BitSet requestedItems = new BitSet();
+    private final PassQueue queue = new PassQueue();
     private final BitSet restockedItems = new BitSet();
     private final BitSet lentItems = new BitSet();
+
+    /** The items for whose low stores a full pass has recalled units. A donor's group would only take them back. */
+    private final BitSet recalledItems = new BitSet();
+
+ /** What is left of the current tick's budget. */
+ private int remainingVisitCount;
 
     public Rebalancer(EscrowTable table, Sessions sessions, Grants grants, WatchedKeys watchedKeys, LedgerClock clock) {
         this.table = table;
@@ -48,12 +54,14 @@ public final class Rebalancer {
         this.clock = clock;
     }
 
-    static boolean isLow(long quantity, long target) {
-        return quantity < target - target / LOW_DIVISOR;
+    /** Requests a full pass. */
+    public void requestPass(Item item) {
+        queue.addRequest(item, PassQueue.ALL_GROUPS, clock.getLedgerIndex());
     }
 
-    public void requestPass(Item item) {
-        addRequest(item.getIndex(), clock.getLedgerIndex());
+    /** Requests a pass that includes {@code store}. */
+    void requestGroupPass(Item item, Session store) {
+        queue.addRequest(item, PassQueue.getGroupMask(item, store), clock.getLedgerIndex());
     }
 
     /** Has the item's next pass fill every margin. Otherwise the stores that were stocked first would keep most of the limit. */
@@ -70,61 +78,84 @@ public final class Rebalancer {
         return lentItems.get(item.getIndex());
     }
 
-    private void addRequest(int itemIndex, long ledgerIndex) {
-        if (!requestedItems.get(itemIndex)) {
-            requestedItems.set(itemIndex);
-            requests.add(new Request(itemIndex, ledgerIndex));
-        }
-    }
-
-    /** Requests a pass after a sale, unless the store is not low even by the largest plan that it could have. */
+    /** Call after a sale at {@code store}. */
     void requestPassIfLow(Item item, Session store) {
         long ownGoods = Math.max(0, item.getStock(store));
-        if (isLow(item.getExclusive(store), SlicePlan.getMaxExclusive(ownGoods, item.getLineQuantity()))
-                || isSliceLow(item.getHeld(store), ownGoods, SlicePlan.getMaxSlice(ownGoods, item.getLineQuantity()))
-                || hasExcessStandby(item)) {
-            requestPass(item);
+        if (SlicePlan.isBelowLevels(item, ownGoods, item.getHeld(store), item.getExclusive(store)) || hasExcessStandby(item)) {
+            requestGroupPass(item, store);
         }
     }
 
     /** Returns whether a pass that was requested at or before {@code ledgerIndex} has yet to run. */
     public boolean hasRequestThrough(long ledgerIndex) {
-        return !requests.isEmpty() && requests.getFirst().ledgerIndex() <= ledgerIndex;
+        return queue.hasRequestThrough(ledgerIndex);
     }
 
     /** Runs the oldest passes. An item stays in the queue while {@code isAwaited} is true for it. */
     public void runPasses(LongPredicate isAwaited) {
-        int visitCount = 0;
-        for (int count = requests.size(); count > 0 && visitCount < STORE_VISITS_PER_TICK; count--) {
-            Item item = table.getItem(requests.removeFirst().itemIndex());
-            requestedItems.clear(item.getIndex());
+        remainingVisitCount = STORE_VISITS_PER_TICK;
+        for (int count = queue.getSize(); count > 0 && remainingVisitCount > 0; count--) {
+            Item item = table.getItem(queue.removeFirst());
+            long groupMask = item.getRequestedGroups();
+            item.setRequestedGroups(0);
             if (isAwaited.test(item.getKey())) {
-                requestPass(item);
+                queue.addRequest(item, groupMask, clock.getLedgerIndex());
             } else {
-                visitCount += 1 + runPass(item);
+                runPass(item, groupMask);
             }
         }
     }
 
-    /** Returns the number of stores visited. */
-    private int runPass(Item item) {
-        List<Session> stores = item.getUnassigned() >= sessions.getOpenStoreCount()
+    private void runPass(Item item, long groupMask) {
+        remainingVisitCount--;
+        // After a reclaim, only borrows move units.
+        if (!item.hasFlag(Escrow.Flag.BLOCKED) && !item.isOvercommitted() && !tryGroupPasses(item, groupMask)) {
+            SlicePlan plan = createPlan(item, item.getUnassigned() >= sessions.getOpenStoreCount()
                 ? sessions.getAll()
-                : sessions.getPossibleHolders(item);
-        // After a reclaim, units move between stores only through borrows.
-        if (!item.hasFlag(Escrow.Flag.BLOCKED) && !item.isOvercommitted()) {
-            List<Session> grantees =
-                    stores.stream().filter(Session::acceptsGrants).toList();
-            SlicePlan plan = new SlicePlan(item, grantees, grants.policy(), grants.getOversellLimit(item));
-            grantFreeUnits(item, plan);
-            recallForLowStores(item, plan);
+                : sessions.getPossibleHolders(item));
+            plan.saveLevels();
+            recalledItems.set(item.getIndex(), executePlan(item, plan));
         }
         restockedItems.clear(item.getIndex());
         lentItems.clear(item.getIndex());
         if (trimStandby(item)) {
             watchedKeys.markForReview(item);
         }
-        return stores.size();
+    }
+
+    /** Returns false if the item needs a full pass. */
+    private boolean tryGroupPasses(Item item, long groupMask) {
+        int slotsPerGroup = PassQueue.getSlotsPerGroup(item);
+        if (2 * Long.bitCount(groupMask) * slotsPerGroup > item.getCellSlotCount() || recalledItems.get(item.getIndex())) {
+            return false;
+        }
+        for (long remainingMask = groupMask; remainingMask != 0; remainingMask &= remainingMask - 1) {
+            int firstSlot = Long.numberOfTrailingZeros(remainingMask) * slotsPerGroup;
+            SlicePlan plan = createPlan(item, sessions.listCellOwners(item, firstSlot, slotsPerGroup));
+            if (plan.needsOtherStores()) {
+                return false;
+            }
+            executePlan(item, plan);
+        }
+        return true;
+    }
+
+    private SlicePlan createPlan(Item item, List<Session> stores) {
+        remainingVisitCount -= stores.size();
+        grants.workCounts().visitedStoreCount += stores.size();
+        List<Session> grantees = new ArrayList<>(stores.size());
+        for (Session store : stores) {
+            if (store.acceptsGrants()) {
+                grantees.add(store);
+            }
+        }
+        return new SlicePlan(item, grantees, grants.policy(), grants.getOversellLimit(item));
+    }
+
+    /** Returns whether a low store waits for recalled units. */
+    private boolean executePlan(Item item, SlicePlan plan) {
+        grantFreeUnits(item, plan);
+        return recallForLowStores(item, plan);
     }
 
     /**
@@ -156,7 +187,7 @@ public final class Rebalancer {
      */
     private void grantFreeUnits(Item item, SlicePlan plan) {
         for (int i = 0; i < plan.stores.size(); i++) {
-            if (isExclusiveLow(plan, i) || isSliceLow(plan, i)) {
+            if (plan.isExclusiveLow(i) || plan.isSliceLow(i)) {
                 grantPlannedUnits(item, plan, i);
             }
         }
@@ -180,13 +211,13 @@ public final class Rebalancer {
         }
     }
 
-    private void recallForLowStores(Item item, SlicePlan plan) {
+    private boolean recallForLowStores(Item item, SlicePlan plan) {
         long missingExclusive = -Math.max(0, item.getPool());
         long missingHeld = -plan.getHeadroom();
         boolean isRestocked = restockedItems.get(item.getIndex());
         for (int i = 0; i < plan.stores.size(); i++) {
-            missingExclusive += isExclusiveLow(plan, i) ? plan.exclusiveParts[i] - plan.currentExclusiveParts[i] : 0;
-            missingHeld += (isRestocked && plan.isCarrier(i)) || isExclusiveLow(plan, i) || isSliceLow(plan, i)
+            missingExclusive += plan.isExclusiveLow(i) ? plan.exclusiveParts[i] - plan.currentExclusiveParts[i] : 0;
+            missingHeld += (isRestocked && plan.isCarrier(i)) || plan.isExclusiveLow(i) || plan.isSliceLow(i)
                     ? Math.max(0, plan.slices[i] - plan.currentSlices[i])
                     : 0;
         }
@@ -202,7 +233,7 @@ public final class Rebalancer {
                 missingExclusive,
                 i -> Recalls.getExpectedExclusive(item, plan.stores.get(i)),
                 i -> recalls.lowerExclusive(item, plan.stores.get(i), plan.exclusiveParts[i]));
-    }
+ return missingHeld > 0 || missingExclusive > 0; }
 
     /**
      * Calls {@code recall} for the indexes furthest above their targets, until that and the recalls in flight cover {@code quantity}.
@@ -232,32 +263,20 @@ public final class Rebalancer {
         }
     }
 
-    private static boolean isExclusiveLow(SlicePlan plan, int index) {
-        return isLow(plan.currentExclusiveParts[index], plan.exclusiveParts[index]);
-    }
-
-    private static boolean isSliceLow(SlicePlan plan, int index) {
-        return isSliceLow(plan.currentSlices[index], plan.ownGoods[index], plan.slices[index]);
-    }
-
-    /** A slice that lacks any of the store's own goods is low. */
-    private static boolean isSliceLow(long held, long ownGoods, long target) {
-        return held < target && (isLow(held, target) || held < ownGoods);
-    }
+    
 
     public RebalancerImage toImage() {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
-        requests.forEach(request -> image.addItemIndexes(request.itemIndex()).addLedgerIndexes(request.ledgerIndex()));
+        queue.saveTo(image);
         return image.setLentItems(ByteString.copyFrom(lentItems.toByteArray()))
-                .setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
+                .setRecalledItems(ByteString.copyFrom(recalledItems.toByteArray())).setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
                 .build();
     }
 
     public void restore(RebalancerImage image) {
         lentItems.or(BitSet.valueOf(image.getLentItems().asReadOnlyByteBuffer()));
         restockedItems.or(BitSet.valueOf(image.getRestockedItems().asReadOnlyByteBuffer()));
-        for (int i = 0; i < image.getItemIndexesCount(); i++) {
-            addRequest(image.getItemIndexes(i), image.getLedgerIndexes(i));
-        }
+        recalledItems.or(BitSet.valueOf(image.getRecalledItems().asReadOnlyByteBuffer()));
+ queue.restoreFrom(image);
     }
 }

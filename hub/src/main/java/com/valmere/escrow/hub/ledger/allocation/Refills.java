@@ -32,22 +32,25 @@ public record Refills(
         requestPassIfPlanned(item);
     }
 
-    /** Requests a pass, unless all of the item is rationed, which needs none. */
+    /** Requests a full pass, unless all of the item is rationed, which needs none. */
     public void requestPassIfPlanned(Item item) {
-        if (item.mayHaveStandby() || !policy.isRationed(item)) {
+        if (isPlanned(item)) {
             rebalancer.requestPass(item);
         }
     }
 
-    /**
-     * The review of a watched item gives the released units to those that wait for them. Otherwise a pass allocates
-     * them.
-     */
-    public void handleRelease(Item item) {
+    /** The same for a pass that only has to include {@code session}. */
+    public void requestGroupPassIfPlanned(Item item, Session session) {
+        if (isPlanned(item)) {
+            rebalancer.requestGroupPass(item, session);
+        }
+    }
+
+    /** The review of a watched item gives the released units to those that wait for them. Otherwise a pass hands them out. */
+    public void handleRelease(Item item, Session session) {
         if (item.hasFlag(Escrow.Flag.WATCHED)) {
             rebalancer.markLent(item);
-        } else {
-            requestPassIfPlanned(item);
+        } else { requestGroupPassIfPlanned(item, session);
         }
     }
 
@@ -91,10 +94,9 @@ public record Refills(
         }
         long target = policy.getTarget(item, session);
         long exclusive = item.getExclusive(session);
-        if (isRationed ? 2 * exclusive < target : Rebalancer.isLow(exclusive, target)) {
+        if (isRationed ? 2 * exclusive < target : SlicePlan.isLow(exclusive, target)) {
             grants.grantFromPool(item, session, target - exclusive);
-            if (item.getExclusive(session) < target) {
-                requestPassIfPlanned(item);
+            if (item.getExclusive(session) < target) { requestGroupPassIfPlanned(item, session);
             }
         }
     }
@@ -107,6 +109,10 @@ public record Refills(
                 grants.recalls().recallSlice(item, holder, target);
             }
         }
+    }
+
+    private boolean isPlanned(Item item) {
+        return item.mayHaveStandby() || !policy.isRationed(item);
     }
 
     private static boolean acceptsRefills(Escrow escrow) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
- * The slice and the exclusive part that each live store should hold of one item. The arrays are parallel to {@link #stores}.
+ * The slice and the exclusive part that each of some live stores should hold of one item. The arrays are parallel to {@link #stores}.
  * journal/allocation.md has the measurements behind the constants.
  */
 final class SlicePlan {
@@ -23,6 +23,9 @@ final class SlicePlan {
     /** A stock record is rarely too low by more than this many lines. */
     private static final int MAX_MARGIN_LINE_COUNT = 6;
 
+    /** A store is low when it lacks more than this fraction of its plan. */
+    private static final int LOW_DIVISOR = 4;
+
     final List<Session> stores;
     final long[] slices;
     final long[] exclusiveParts;
@@ -33,9 +36,13 @@ final class SlicePlan {
     private final Item item;
     private final long maxTotalHeld;
 
-    private final long[] unassignedShares;
+    private final long[] entitlements;
+
     /** The quantity of a line for a store that carries the item, and 0 for any other. */
     private final long[] lineQuantities;
+
+    private final long sliceLevel;
+    private final long exclusiveLevel;
 
     /** Plans for {@code stores}, which must accept grants. All other stores keep what they hold. */
     SlicePlan(Item item, List<Session> stores, AllocationPolicy policy, long oversellLimit) {
@@ -43,31 +50,66 @@ final class SlicePlan {
         this.stores = stores;
         slices = new long[stores.size()];
         exclusiveParts = new long[stores.size()];
-        currentSlices = createColumn(i -> item.getHeld(stores.get(i)));
-        currentExclusiveParts = createColumn(i -> item.getExclusive(stores.get(i)));
-        ownGoods = createColumn(i -> Math.max(0, item.getStock(stores.get(i))));
-        lineQuantities = createColumn(i -> item.isCarriedBy(stores.get(i)) ? item.getLineQuantity() : 0);
-        unassignedShares = createColumn(i -> item.hasFlag(Escrow.Flag.PINNED) && item.getUnassigned() > 0
-                ? Math.max(0, currentExclusiveParts[i] - ownGoods[i])
-                : policy.getTarget(item, stores.get(i)));
-        long[] entitlements = createColumn(i -> ownGoods[i] + unassignedShares[i]);
-        long balance = Math.max(0, item.getBalance());
-        long heldByOthers = item.getTotalHeld() - Arrays.stream(currentSlices).sum();
-        maxTotalHeld = Math.min(balance + oversellLimit, heldByOthers + getMaxLiveHeld(item));
-        planSlices(entitlements, maxTotalHeld - heldByOthers);
-        planExclusiveParts(entitlements);
+        currentSlices = new long[stores.size()];
+        currentExclusiveParts = new long[stores.size()];
+        ownGoods = new long[stores.size()];
+        lineQuantities = new long[stores.size()];
+        entitlements = new long[stores.size()];
+        readCells(policy);
+
+        long heldByOthers = item.getTotalHeld() - sumColumn(currentSlices);
+        maxTotalHeld = Math.min(Math.max(0, item.getBalance()) + oversellLimit, heldByOthers + getMaxLiveHeld(item));
+        sliceLevel = planSlices(maxTotalHeld - heldByOthers);
+        exclusiveLevel = planExclusiveParts();
     }
 
     static long getMaxLiveHeld(Item item) {
         return MAX_BALANCE_MULTIPLE * Math.max(0, item.getBalance());
     }
 
-    static long getMaxSlice(long entitlement, long lineQuantity) {
-        return entitlement + MAX_MARGIN_LINE_COUNT * lineQuantity;
+    static boolean isLow(long quantity, long target) {
+        return quantity < target - target / LOW_DIVISOR;
     }
 
-    static long getMaxExclusive(long entitlement, long lineQuantity) {
-        return Math.max(entitlement, MIN_EXCLUSIVE_LINE_COUNT * lineQuantity);
+    /**
+     * Returns whether a carrier with these quantities is low by the levels of the item's last full pass. That needs no look at
+     * any other store.
+     */
+    static boolean isBelowLevels(Item item, long ownGoods, long held, long exclusive) {
+        long slice = Math.clamp( item.getSliceLevel(), ownGoods, getMaxSlice(ownGoods, item.getLineQuantity()));
+        long maxExclusive = Math.min(slice, getMaxExclusive(ownGoods, item.getLineQuantity()));
+        return isSliceLow(held, ownGoods, slice) || isLow(exclusive, Math.min(maxExclusive, item.getExclusiveLevel()));
+    }
+
+    /** Returns whether this plan leaves a store low by more than a line, so that other stores must give units. */
+    boolean needsOtherStores() {
+        for (int i = 0; i < stores.size(); i++) {
+            long slack = lineQuantities[i];
+            if (slices[i] < ownGoods[i]
+                    || isLow(exclusiveParts[i] + slack, entitlements[i] - ownGoods[i])
+                    || (isCarrier(i) && isBelowLevels(item, ownGoods[i], slices[i] + slack, exclusiveParts[i] + slack))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Call for a plan of all stores. */
+    void saveLevels() {
+        item.setLevels(sliceLevel, exclusiveLevel);
+    }
+
+    boolean isExclusiveLow(int index) {
+        return isLow(currentExclusiveParts[index], exclusiveParts[index]);
+    }
+
+    boolean isSliceLow(int index) {
+        return isSliceLow(currentSlices[index], ownGoods[index], slices[index]);
+    }
+
+    /** A slice that lacks any of the store's own goods is low. */
+    private static boolean isSliceLow(long held, long ownGoods, long target) {
+        return held < target && (isLow(held, target) || held < ownGoods);
     }
 
     boolean isCarrier(int index) {
@@ -85,24 +127,58 @@ final class SlicePlan {
         return maxTotalHeld - item.getTotalHeld();
     }
 
-    private void planSlices(long[] entitlements, long totalBudget) {
-        long budget = WaterFill.raise(slices, ownGoods, currentSlices, totalBudget);
-        budget = WaterFill.raise(slices, entitlements, currentSlices, budget);
+    private void readCells(AllocationPolicy policy) {
+        boolean hasUnassigned = item.getUnassigned() > 0;
+        boolean isRationed = hasUnassigned && policy.isRationed(item);
+        for (int i = 0; i < stores.size(); i++) {
+            Session store = stores.get(i);
+            readCurrentSlice(i);
+            ownGoods[i] = Math.max(0, item.getStock(store));
+            lineQuantities[i] = item.isCarriedBy(store) ? item.getLineQuantity() : 0;
+            if (hasUnassigned && item.hasFlag(Escrow.Flag.PINNED)) {
+                entitlements[i] = Math.max(ownGoods[i], currentExclusiveParts[i]);
+            } else {
+                entitlements[i] = ownGoods[i] + (hasUnassigned ? policy.getTarget(item, store, isRationed) : 0);
+            }
+        }
+    }
+
+    /** Returns the level of the margins. */
+    private long planSlices(long totalBudget) {
+        long budget = WaterFill.raise(slices, ownGoods, currentSlices, totalBudget).remainingBudget();
+        budget = WaterFill.raise(slices, entitlements, currentSlices, budget).remainingBudget();
         // Unlocated stock has no margin: its part of the limit stays free for reclaim.
         long reclaimReserve = (long) Math.ceil((double) budget * item.getUnassigned() / Math.max(1, item.getBalance()));
-        long[] caps = createColumn(i -> getMaxSlice(entitlements[i], lineQuantities[i]));
-        WaterFill.raise(slices, caps, currentSlices, budget - reclaimReserve);
+        long[] caps = new long[stores.size()];
+        for (int i = 0; i < caps.length; i++) {
+            caps[i] = getMaxSlice(entitlements[i], lineQuantities[i]);
+        }
+        return WaterFill.raise(slices, caps, currentSlices, budget - reclaimReserve).level();
     }
 
-    private void planExclusiveParts(long[] entitlements) {
-        long budget = item.getPool() + Arrays.stream(currentExclusiveParts).sum();
-        long[] caps = createColumn(i -> Math.min(slices[i], getMaxExclusive(entitlements[i], lineQuantities[i])));
-        WaterFill.raise(exclusiveParts, caps, currentExclusiveParts, budget);
+    /** Returns their level. */
+    private long planExclusiveParts() {
+        long budget = item.getPool() + sumColumn(currentExclusiveParts);
+        long[] caps = new long[stores.size()];
+        for (int i = 0; i < caps.length; i++) {
+            caps[i] = Math.min(slices[i], getMaxExclusive(entitlements[i], lineQuantities[i]));
+        }
+        return WaterFill.raise(exclusiveParts, caps, currentExclusiveParts, budget).level();
     }
 
-    private long[] createColumn(IntToLongFunction valueAtIndex) {
-        long[] column = new long[stores.size()];
-        Arrays.setAll(column, valueAtIndex);
-        return column;
+    private static long getMaxSlice(long entitlement, long lineQuantity) {
+        return entitlement + MAX_MARGIN_LINE_COUNT * lineQuantity;
+    }
+
+    private static long getMaxExclusive(long entitlement, long lineQuantity) {
+        return Math.max(entitlement, MIN_EXCLUSIVE_LINE_COUNT * lineQuantity);
+    }
+
+    private static long sumColumn(long[] column) {
+        long total = 0;
+        for (long value : column) {
+            total += value;
+        }
+        return total;
     }
 }

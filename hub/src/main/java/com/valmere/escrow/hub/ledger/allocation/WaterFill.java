@@ -1,20 +1,20 @@
 package com.valmere.escrow.hub.ledger.allocation;
-
 import com.valmere.escrow.hub.ledger.table.Quantities;
-import java.util.Arrays;
 
-/** Shares a budget so that the smallest values rise first. */
-final class WaterFill {
-    private WaterFill() {}
-
+/**
+ * A budget, shared so that the smallest values rose first.
+ *
+ * @param level no value was raised above this; {@link Quantities#LIMIT} if the budget sufficed for every cap
+ * @param remainingBudget what is left of the budget
+ */
+record WaterFill(long level, long remainingBudget) {
     /**
-     * Raises {@code values} towards {@code caps} by at most {@code budget} in all, and returns the rest of the budget.
-     * A remainder that cannot raise all values goes first to the indexes whose {@code current} value already includes
-     * it, so that no unit is moved needlessly.
+     * Raises {@code values} towards {@code caps} by at most {@code budget} in all. Units that do not suffice for a whole level
+     * go first to the indexes whose {@code current} value has them, so that they do not move.
      */
-    static long raise(long[] values, long[] caps, long[] current, long budget) {
+    static WaterFill raise(long[] values, long[] caps, long[] current, long budget) {
         if (budget <= 0) {
-            return budget;
+            return new WaterFill(0, budget);
         }
         long level = findLevel(values, caps, budget);
         long remaining = budget - getCost(values, caps, level);
@@ -29,14 +29,18 @@ final class WaterFill {
                 }
             }
         }
-        return remaining;
+        return new WaterFill(Quantities.add(level, 1), remaining);
     }
 
+    /** Returns the highest level to which the budget can raise every value. */
     private static long findLevel(long[] values, long[] caps, long budget) {
+        if (getCost(values, caps, Quantities.LIMIT) <= budget) {
+            return Quantities.LIMIT;
+        }
         long low = 0;
-        long high = Arrays.stream(caps).max().orElse(0);
-        if (getCost(values, caps, high) <= budget) {
-            return high;
+        long high = 0;
+        for (long cap : caps) {
+            high = Math.max(high, cap);
         }
         while (high - low > 1) {
             long middle = (low + high) >>> 1;
@@ -52,7 +56,7 @@ final class WaterFill {
     private static long getCost(long[] values, long[] caps, long level) {
         long cost = 0;
         for (int i = 0; i < values.length; i++) {
-            cost = Quantities.add(cost, Math.max(0, Math.min(level, caps[i]) - values[i]));
+            cost = Math.min(Quantities.LIMIT, cost + Math.max(0, Math.min(level, caps[i]) - values[i]));
         }
         return cost;
     }

@@ -9,11 +9,14 @@ public final class WorkCounts {
     public long grantCount;
     public long recallCount;
 
+ /** The stores that rebalancing passes have planned for. */
+ public long visitedStoreCount;
+
     public void saveTo(LedgerImage.Builder image) {
         image.addWorkCounts(mergedEntryCount)
                 .addWorkCounts(borrowCount)
                 .addWorkCounts(grantCount)
-                .addWorkCounts(recallCount);
+                .addWorkCounts(recallCount).addWorkCounts(visitedStoreCount);
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -21,5 +24,6 @@ public final class WorkCounts {
         borrowCount = image.getWorkCounts(1);
         grantCount = image.getWorkCounts(2);
         recallCount = image.getWorkCounts(3);
+ visitedStoreCount = image.getWorkCountsCount() > 4 ? image.getWorkCounts(4) : 0;
     }
 }

@@ -125,9 +125,19 @@ public final class Sessions {
         if (escrow.hasImplicitSlices()) {
             return new ArrayList<>(sessions);
         }
-        List<Session> holders = new ArrayList<>(escrow.getCellCount());
-        escrow.forEachCellStore(store -> holders.add(get(store)));
-        return holders;
+        return listCellOwners(escrow, 0, escrow.getCellSlotCount());
+    }
+
+    /** Returns the sessions whose cells are in {@code slotCount} slots from {@code firstSlot} on, in that order. */
+    public List<Session> listCellOwners(Escrow escrow, int firstSlot, int slotCount) {
+        List<Session> owners = new ArrayList<>(Math.min(slotCount, escrow.getCellCount()));
+        for (int slot = firstSlot; slot < firstSlot + slotCount; slot++) {
+            int store = escrow.getStoreInSlot(slot);
+            if (store != 0) {
+                owners.add(get(store));
+            }
+        }
+        return owners;
     }
 
     /** While false, a command's entries of one kind share a directive even if other kinds lie between them. */

@@ -222,7 +222,7 @@ public record ReportMerger(
         if (escrow instanceof Item item) {
             parts.refills().refillSlice(item, session);
             if (item.mayHaveStandby()) {
-                parts.refills().requestPassIfPlanned(item);
+                parts.refills().requestGroupPassIfPlanned(item, session);
             }
         } else {
             parts.refills().balanceSlices().restoreReserve(escrow, session);

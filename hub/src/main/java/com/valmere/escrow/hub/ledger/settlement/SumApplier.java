@@ -128,7 +128,7 @@ public final class SumApplier {
             refills.refillSlice(item, session);
         }
         if (sum.released > 0 || sum.standbyChange != 0) {
-            refills.handleRelease(item);
+            refills.handleRelease(item, session);
         }
     }
 

@@ -226,6 +226,11 @@ public sealed class Escrow permits Item {
         return cells.getStore(Cells.getCell(get(CELL_TABLE), slot));
     }
 
+    /** Takes a store that has a cell. */
+    public int getSlotOf(Holder holder) {
+        return cells.find(get(CELL_TABLE), holder.getStore()) - Cells.getFirstCell(get(CELL_TABLE));
+    }
+
     long getImplicitHeld(Holder holder) {
         return 0;
     }

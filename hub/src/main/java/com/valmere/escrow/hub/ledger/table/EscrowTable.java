@@ -84,6 +84,7 @@ public final class EscrowTable {
         Item item = getItem(itemRows.appendRows(1));
         item.set(Escrow.KEY, Keys.ofItem(item.getIndex(), shard, shardCount));
         item.setOversellLimit(Item.DEFAULT_OVERSELL_LIMIT);
+ item.setLevels(Quantities.LIMIT, Quantities.LIMIT);
         return item;
     }
 

@@ -24,7 +24,11 @@ public final class Item extends Escrow {
     /** The first and the last store whose initial share has an extra unit, in the high and the low half. */
     private static final int EXTRA_UNIT_STORES = TOTAL_STOCK + 2;
 
-    static final int ITEM_ROW_SIZE = TOTAL_STOCK + 3;
+    private static final int SLICE_LEVEL = TOTAL_STOCK + 3;
+    private static final int EXCLUSIVE_LEVEL = TOTAL_STOCK + 4;
+    private static final int REQUESTED_GROUPS = TOTAL_STOCK + 5;
+
+    static final int ITEM_ROW_SIZE = TOTAL_STOCK + 6;
 
     /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;
@@ -207,6 +211,30 @@ public final class Item extends Escrow {
 
     public void setTrimBalance(long balance) {
         set(TRIM_BALANCE, balance);
+    }
+
+    /** Returns the size up to which the last full pass gave slices a margin. */
+    public long getSliceLevel() {
+        return get(SLICE_LEVEL);
+    }
+
+    /** Returns the size at which the last full pass capped exclusive parts. */
+    public long getExclusiveLevel() {
+        return get(EXCLUSIVE_LEVEL);
+    }
+
+    public void setLevels(long sliceLevel, long exclusiveLevel) {
+        set(SLICE_LEVEL, sliceLevel);
+        set(EXCLUSIVE_LEVEL, exclusiveLevel);
+    }
+
+    /** Returns a bit for each group of stores that waits for a pass. */
+    public long getRequestedGroups() {
+        return get(REQUESTED_GROUPS);
+    }
+
+    public void setRequestedGroups(long groupMask) {
+        set(REQUESTED_GROUPS, groupMask);
     }
 
     private boolean hasCellFlag(Holder holder, long flag) {

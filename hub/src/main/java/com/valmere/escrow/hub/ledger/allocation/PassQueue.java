@@ -1,0 +1,60 @@
+package com.valmere.escrow.hub.ledger.allocation;
+import java.util.ArrayDeque;
+import com.valmere.escrow.hub.wire.RebalancerImage;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.session.Session;
+
+/**
+ * The items that wait for a pass of the {@link Rebalancer}, oldest first. The slots of an item's cell table are divided into up
+ * to 64 <em>groups</em>, which hold random sets of its stores. A request names one group, or all.
+ */
+final class PassQueue {
+    static final long ALL_GROUPS = -1;
+
+    /** 24 to 48 stores on average, whose cells are adjacent in memory. */
+    private static final int MIN_SLOTS_PER_GROUP = 64;
+
+    private record Request(int itemIndex, long ledgerIndex) {}
+
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+
+    static int getSlotsPerGroup(Item item) {
+        return Math.max(MIN_SLOTS_PER_GROUP, item.getCellSlotCount() / Long.SIZE);
+    }
+
+    /** Returns the bit of the store's group, or all bits if it has no cell. */
+    static long getGroupMask(Item item, Session store) {
+        return item.hasCell(store) ? 1L << (item.getSlotOf(store) / getSlotsPerGroup(item)) : ALL_GROUPS;
+    }
+
+    /** An item that waits already keeps its position. */
+    void addRequest(Item item, long groupMask, long ledgerIndex) {
+        if (item.getRequestedGroups() == 0) {
+            requests.add(new Request(item.getIndex(), ledgerIndex));
+        }
+        item.setRequestedGroups(item.getRequestedGroups() | groupMask);
+    }
+
+    int getSize() {
+        return requests.size();
+    }
+
+    /** Returns the index of the oldest item. The caller clears its requested groups. */
+    int removeFirst() {
+        return requests.removeFirst().itemIndex();
+    }
+
+    boolean hasRequestThrough(long ledgerIndex) {
+        return !requests.isEmpty() && requests.getFirst().ledgerIndex() <= ledgerIndex;
+    }
+
+    void saveTo(RebalancerImage.Builder image) {
+        requests.forEach(request -> image.addItemIndexes(request.itemIndex()).addLedgerIndexes(request.ledgerIndex()));
+    }
+
+    void restoreFrom(RebalancerImage image) {
+        for (int i = 0; i < image.getItemIndexesCount(); i++) {
+            requests.add(new Request(image.getItemIndexes(i), image.getLedgerIndexes(i)));
+        }
+    }
+}
