@@ -108,19 +108,23 @@ public final class Rebalancer {
 
     private void runPass(Item item, long groupMask) {
         remainingVisitCount--;
-        // After a reclaim, only borrows move units.
+        // After a reclaim, units move between stores only through borrows.
         if (!item.hasFlag(Escrow.Flag.BLOCKED) && !item.isOvercommitted() && !tryGroupPasses(item, groupMask)) {
-            SlicePlan plan = createPlan(item, item.getUnassigned() >= sessions.getOpenStoreCount()
-                ? sessions.getAll()
-                : sessions.getPossibleHolders(item));
-            plan.saveLevels();
-            recalledItems.set(item.getIndex(), executePlan(item, plan));
+            runFullPass(item);
         }
         restockedItems.clear(item.getIndex());
         lentItems.clear(item.getIndex());
         if (trimStandby(item)) {
             watchedKeys.markForReview(item);
         }
+    }
+
+    private void runFullPass(Item item) {
+        item.checkInvariant(item.hasConsistentTotals(), "totals = sums of the cells");
+        boolean hasUnitsForAll = item.getUnassigned() >= sessions.getOpenStoreCount();
+        SlicePlan plan = createPlan(item, hasUnitsForAll ? sessions.getAll() : sessions.getPossibleHolders(item));
+        plan.saveLevels();
+        recalledItems.set(item.getIndex(), executePlan(item, plan));
     }
 
     /** Returns false if the item needs a full pass. */

@@ -203,6 +203,9 @@ public final class DirectiveQueue {
         List<Directive> applied = new ArrayList<>();
         for (; appliedNumber < number; appliedNumber++) {
             Directive directive = pending.removeFirst().getDirective();
+            if (directive.getNumber() != appliedNumber + 1) {
+                throw new IllegalStateException("directive " + directive.getNumber() + " follows " + appliedNumber);
+            }
             applied.add(directive);
             removeAcknowledged(recalls, directive.getRecall(), number);
             removeAcknowledged(demotions, directive.getDemotion(), number);

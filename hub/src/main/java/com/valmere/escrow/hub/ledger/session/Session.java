@@ -189,7 +189,8 @@ public final class Session implements Holder {
     }
 
     public void addOpenClaims(int count) {
-        openClaimCount += count;
+        checkTransition(openClaimCount + count >= 0, "close a claim that is not open");
+ openClaimCount += count;
     }
 
     /** Returns the number of accounts of which the store holds a slice. */
@@ -318,7 +319,8 @@ public final class Session implements Holder {
     }
 
     public void stageReport(Report report) {
-        if (report.getEndPosition() != getCursor()) {
+        checkTransition(report.getEndPosition() >= getCursor(), "move its cursor back");
+ if (report.getEndPosition() != getCursor()) {
             cursorFingerprint = report.getEndFingerprint();
             cursorTimeMs = report.getEndTimeMs();
         }

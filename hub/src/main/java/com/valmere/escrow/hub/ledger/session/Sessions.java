@@ -128,6 +128,23 @@ public final class Sessions {
         return listCellOwners(escrow, 0, escrow.getCellSlotCount());
     }
 
+    /**
+     * Returns whether the exclusive parts of partitioned stores cover what the pool lacks, so that those of live stores are
+     * within the balance. It stops at the first stores that do.
+     */
+    public boolean isShortagePartitioned(Escrow escrow) {
+        long shortage = -escrow.getPool();
+        boolean hasImplicitSlices = escrow.hasImplicitSlices();
+        int candidateCount = hasImplicitSlices ? sessions.size() : escrow.getCellSlotCount();
+        for (int i = 0; i < candidateCount && shortage > 0; i++) {
+            Session holder = hasImplicitSlices ? sessions.get(i) : find(escrow.getStoreInSlot(i));
+            if (holder != null && !holder.isLive()) {
+                shortage -= escrow.getExclusive(holder);
+            }
+        }
+        return shortage <= 0;
+    }
+
     /** Returns the sessions whose cells are in {@code slotCount} slots from {@code firstSlot} on, in that order. */
     public List<Session> listCellOwners(Escrow escrow, int firstSlot, int slotCount) {
         List<Session> owners = new ArrayList<>(Math.min(slotCount, escrow.getCellCount()));

@@ -63,7 +63,8 @@ public final class Settlement {
     }
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
-        if (escrow instanceof Item item && item.mayHaveStandby() && isShortagePartitioned(item)) {
+        // In a storm, every fence comes here for every overcommitted item, and few of them are in deficit.
+ if (escrow.mayHaveStandby() && sessions.isShortagePartitioned(escrow)) {
             return;
         }
         List<Session> liveHolders = getLiveHolders(escrow);
@@ -73,20 +74,7 @@ public final class Settlement {
         }
     }
 
-    /**
-     * Returns true if the exclusive parts of partitioned stores cover the pool's shortage, which rules out a deficit. In a storm,
-     * every fence asks this for every overcommitted item. The shortage is small, so a few stores usually decide it.
-     */
-    private boolean isShortagePartitioned(Item item) {
-        long shortage = -item.getPool();
-        for (int slot = 0; shortage > 0 && slot < item.getCellSlotCount(); slot++) {
-            Session holder = sessions.find(item.getStoreInSlot(slot));
-            if (holder != null && !holder.isLive()) {
-                shortage -= item.getExclusive(holder);
-            }
-        }
-        return shortage <= 0;
-    }
+    
 
     /** Adds to the store's latest claim on the key, if it has one. */
     void addSpending(long key, Session session, long quantity) {

@@ -6,7 +6,7 @@ import java.util.function.IntConsumer;
 /**
  * One small hash table per key, from store to that store's cell, all in one {@link PagedRows}.
  *
- * <p>A table is named by a long that its key's row holds: first cell, cell count and log2 of the capacity; 0 is the
+ * <p>A table's handle is a long that its key's row holds: first cell, cell count and log2 of the capacity; 0 is the
  * empty table. A cell's header has its flags, its store and its demand as a float, and the slice and its
  * standby part follow. An item's cell also has the stock record. Cells are never removed.
  */
@@ -62,6 +62,15 @@ record Cells(PagedRows rows) {
         }
     }
 
+    /** Takes a {@code minValue} of at most 0, because it does not skip free cells. */
+    long sumField(long table, int field, long minValue) {
+        long total = 0;
+        for (int slot = 0; slot < getCapacity(table); slot++) {
+            total += Math.max(minValue, rows.get(getFirstCell(table) + slot, field));
+        }
+        return total;
+    }
+
     int getStore(int cell) {
         return (int) ((rows.get(cell, HEADER) & ~(CARRIED_FLAG | COUNTED_FLAG)) >>> 32);
     }
@@ -74,7 +83,7 @@ record Cells(PagedRows rows) {
         return (header & ~DEMAND_MASK) | Integer.toUnsignedLong(Float.floatToIntBits((float) demand));
     }
 
-    /** Returns the name of a new table with the capacity and the count of {@code table}, whose cells the caller fills. */
+    /** Returns the handle of a new table with the capacity and the count of {@code table}, whose cells the caller fills. */
     long allocateTableLike(long table) {
         return (long) allocateCells(getSizeClass(table)) << 32 | Integer.toUnsignedLong((int) table);
     }

@@ -43,7 +43,9 @@ public sealed class Escrow permits Item {
         /** The item is counted in grams. */
         WEIGHED(32),
         /** A store has received a delivery of the item, or counted it. */
-        STOCKED_BY_STORE(64);
+        STOCKED_BY_STORE(64),
+ /** A faulty store has driven a total to {@link Quantities#LIMIT}, so it may differ from the sum of the cells. */
+ SATURATED(128);
 
         private final int bit;
 
@@ -109,7 +111,8 @@ public sealed class Escrow permits Item {
     }
 
     public void setDebt(long debt) {
-        set(DEBT, debt);
+        checkInvariant(debt == 0 || (debt > 0 && debt <= -getBalance()), "0 <= new debt <= -balance");
+ set(DEBT, debt);
     }
 
     /** Returns the part of a negative balance that has no compensation yet. */
@@ -179,9 +182,7 @@ public sealed class Escrow permits Item {
     }
 
     public void setHeld(Holder holder, long held) {
-        if (held < 0) {
-            throw new IllegalArgumentException("key " + getKey() + ", store " + holder.getStore() + ": held " + held);
-        }
+        checkInvariant(held >= 0, "slice >= 0");
         selectOrAddCell(holder);
         addTotalHeld(held - getCellField(Cells.HELD));
         setCellField(Cells.HELD, held);
@@ -194,7 +195,8 @@ public sealed class Escrow permits Item {
 
     public void setStandby(Holder holder, long standby) {
         selectOrAddCell(holder);
-        add(TOTAL_STANDBY, standby - getCellField(Cells.STANDBY));
+        checkInvariant(standby <= getCellField(Cells.HELD), "standby part <= slice");
+ add(TOTAL_STANDBY, standby - getCellField(Cells.STANDBY));
         setCellField(Cells.STANDBY, standby);
     }
 
@@ -229,6 +231,26 @@ public sealed class Escrow permits Item {
     /** Takes a store that has a cell. */
     public int getSlotOf(Holder holder) {
         return cells.find(get(CELL_TABLE), holder.getStore()) - Cells.getFirstCell(get(CELL_TABLE));
+    }
+
+    /** Halts the node unless {@code isMet}. Commands are validated first, so only a bug or damaged memory can cause that. */
+    public final void checkInvariant(boolean isMet, String invariant) {
+        if (!isMet && !hasFlag(Flag.SATURATED)) {
+            throw new IllegalStateException("key " + getKey() + " violates '" + invariant + "': balance " + getBalance()
+                    + ", debt " + getDebt() + ", slices " + getTotalHeld() + ", standby parts " + getTotalStandby());
+        }
+    }
+
+    /** Returns whether the row's totals equal the sums of its cells. It reads every cell. */
+    public boolean hasConsistentTotals() {
+        long implicitHeld = getTotalHeld() - sumCells(Cells.HELD, Long.MIN_VALUE);
+        return (hasImplicitSlices() ? implicitHeld >= 0 : implicitHeld == 0)
+                && getTotalStandby() == sumCells(Cells.STANDBY, Long.MIN_VALUE);
+    }
+
+    /** Returns the sum of a field over all cells, in which a value below {@code minValue} counts as that. */
+    final long sumCells(int field, long minValue) {
+        return cells.sumField(get(CELL_TABLE), field, minValue);
     }
 
     long getImplicitHeld(Holder holder) {
@@ -284,6 +306,10 @@ public sealed class Escrow permits Item {
     }
 
     final void add(int field, long quantity) {
-        set(field, Quantities.add(get(field), quantity));
+        long sum = Quantities.add(get(field), quantity);
+        if (Math.abs(sum) == Quantities.LIMIT) {
+            setFlag(Flag.SATURATED, true);
+        }
+        set(field, sum);
     }
 }

@@ -104,6 +104,14 @@ public final class Item extends Escrow {
         return holder.getSharedItems().get(index) ? getInitialShare(holder) : 0;
     }
 
+    /** Includes the stock identity: {@code balance = unlocated + all stock records}. */
+    @Override
+    public boolean hasConsistentTotals() {
+        return super.hasConsistentTotals()
+                && getBalance() == getUnlocated() + sumCells(Cells.STOCK, Long.MIN_VALUE)
+                && getLocated() == sumCells(Cells.STOCK, 0);
+    }
+
     /** Returns whether the store has counted, received or sold the item. */
     public boolean isCarriedBy(Holder holder) {
         return hasCellFlag(holder, Cells.CARRIED_FLAG);

@@ -40,12 +40,13 @@ final class Version1Table {
                 row.set(Escrow.ROW_SIZE + field, longs.get(offset + ROW_SIZE + field, 0));
             }
             if (row.getCellCount() > 0) {
-                row.set(Escrow.CELL_TABLE, copyCells(cells, row.get(Escrow.CELL_TABLE), row.cells));
-            }
+                row.set(Escrow.CELL_TABLE, copyCells(cells, row.get(Escrow.CELL_TABLE), row.cells)); }
+ // Version 1 did not record saturation.
+ row.setFlag(Escrow.Flag.SATURATED, !row.hasConsistentTotals());
         }
     }
 
-    /** Returns the name of the copy. Cells keep their slots, because recalls follow that order. */
+    /** Returns the handle of the copy. Cells keep their slots, because recalls follow that order. */
     private static long copyCells(PagedRows longs, long oldTable, Cells target) {
         long table = target.allocateTableLike(oldTable);
         for (int slot = 0; slot < Cells.getCapacity(table); slot++) {
