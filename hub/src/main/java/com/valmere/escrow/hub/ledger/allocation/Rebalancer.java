@@ -115,6 +115,7 @@ public final class Rebalancer {
         restockedItems.clear(item.getIndex());
         lentItems.clear(item.getIndex());
         if (trimStandby(item)) {
+ remainingVisitCount -= item.getCellCount();
             watchedKeys.markForReview(item);
         }
     }

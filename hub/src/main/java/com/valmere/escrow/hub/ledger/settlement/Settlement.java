@@ -92,7 +92,8 @@ public final class Settlement {
         if (claims.isEmpty() && escrow.getDebt() == 0) {
             return;
         }
-        List<Session> liveHolders = getLiveHolders(escrow);
+        // With a pool, no claim has to wait for any holder.
+        List<Session> liveHolders = escrow.mayHaveStandby() && escrow.getPool() >= 0 ? List.of() : getLiveHolders(escrow);
         BitSet liveHolderStores = toStoreSet(liveHolders);
         for (Claim claim : List.copyOf(claims)) {
             claim.awaitedStores.and(liveHolderStores);

@@ -97,8 +97,25 @@ public final class SumApplier {
             debits.add(sum.key);
             debits.add(Quantities.add(sum.spent, sum.overdraft));
         }
-        parts.watchedKeys().touchIfNeeded(escrow);
+        if (!escrow.hasFlag(Escrow.Flag.WATCHED) || !isCoveredSale(escrow, sum)) {
+            parts.watchedKeys().touchIfNeeded(escrow);
+        }
         return received;
+    }
+
+    /**
+     * Returns whether {@code sum} only sold some of a connected store's exclusive part of a located item. That changes neither the
+     * pool nor the set of holders, so a review, which may visit all of them, would find nothing new.
+     */
+    private boolean isCoveredSale(Escrow escrow, KeySum sum) {
+        return !isBacklog
+                && escrow instanceof Item
+                && escrow.mayHaveStandby()
+                && sum.spent > 0
+                && (sum.credited | sum.released | sum.overdraft | sum.standbyChange | sum.found) == 0
+                && !sum.isCounted
+                && escrow.getExclusive(session) > 0
+                && escrow.getBalance() > 0;
     }
 
     private long applyItemSum(Item item, KeySum sum) {
