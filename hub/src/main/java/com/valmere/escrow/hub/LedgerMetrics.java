@@ -70,7 +70,10 @@ final class LedgerMetrics {
         registerSummaryGauge("borrows", "Borrows ever requested.", LedgerSummary::getBorrowCount);
         registerSummaryGauge("grants", "Grants ever issued.", LedgerSummary::getGrantCount);
         registerSummaryGauge("recalls", "Recalls ever issued.", LedgerSummary::getRecallCount);
- registerSummaryGauge("rebalanced_slices", "Slices that rebalancing passes have ever visited.", LedgerSummary::getVisitedStoreCount);
+        registerSummaryGauge(
+                "rebalanced_slices",
+                "Slices that rebalancing passes have ever visited.",
+                LedgerSummary::getVisitedStoreCount);
         registerSummaryGauge("state_size_bytes", "The size of the shard's state.", LedgerSummary::getStateSizeBytes);
     }
 

@@ -3,24 +3,22 @@ package com.valmere.escrow.protocol;
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Reads what {@link KeySumsBuilder} wrote, one key at a time. */
 public final class KeySumsReader {
-    
 
     /** Thirteen varints of ten bytes. */
     private static final int MAX_ROW_SIZE_BYTES = 130;
 
     private final CodedInputStream input;
     private final int keyCount;
- private int readCount;
- private long key;
+    private int readCount;
+    private long key;
     private int mask;
 
     public KeySumsReader(KeySums sums) {
- this.keyCount = sums.getKeyCount();
+        this.keyCount = sums.getKeyCount();
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.input = CodedInputStream.newInstance(sums.getRows().toByteArray());
     }

@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import com.google.protobuf.MessageLite;
+import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -330,10 +331,11 @@ final class LedgerQueries {
                 .setPendingActionCount(openActions.getPendingCount())
                 .setInDoubtActionCount(openActions.getInDoubtCount())
                 .setFailedActionCount(openActions.getUnresolvedFailureCount())
-                .setMergedEntryCount(shard.workCounts.mergedEntryCount)
-                .setBorrowCount(shard.workCounts.borrowCount)
-                .setGrantCount(shard.workCounts.grantCount)
-                .setRecallCount(shard.workCounts.recallCount).setVisitedStoreCount(shard.workCounts.visitedStoreCount)
+                .setMergedEntryCount(shard.workCounts.get(WorkCounts.Kind.MERGED_ENTRY))
+                .setBorrowCount(shard.workCounts.get(WorkCounts.Kind.BORROW))
+                .setGrantCount(shard.workCounts.get(WorkCounts.Kind.GRANT))
+                .setRecallCount(shard.workCounts.get(WorkCounts.Kind.RECALL))
+                .setVisitedStoreCount(shard.workCounts.get(WorkCounts.Kind.VISITED_STORE))
                 .setRetainedSizeBytes(shard.sessions.getRetainedSizeBytes())
                 .setStateSizeBytes(table.getSizeBytes())
                 .build();

@@ -1,5 +1,4 @@
 package com.valmere.escrow.hub.ledger;
-import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.allocation.AllocationPolicy;
@@ -39,6 +38,7 @@ import com.valmere.escrow.hub.ledger.settlement.ReportMerger;
 import com.valmere.escrow.hub.ledger.settlement.SessionCommands;
 import com.valmere.escrow.hub.ledger.settlement.Settlement;
 import com.valmere.escrow.hub.ledger.settlement.SumApplier;
+import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 import com.valmere.escrow.hub.ledger.stock.Adjustments;
 import com.valmere.escrow.hub.ledger.stock.Counts;
 import com.valmere.escrow.hub.ledger.stock.StockRecords;
@@ -123,7 +123,8 @@ final class Shard {
                 sessions,
                 sessionCommands,
                 accounts,
-                new SumApplier.Parts(accounts, refills, counts, sellOutDetector, watchedKeys, clock, new SumBatch(table, accounts)),
+                new SumApplier.Parts(
+                        accounts, refills, counts, sellOutDetector, watchedKeys, clock, new SumBatch(table, accounts)),
                 borrows,
                 denials,
                 settlement,

@@ -84,14 +84,15 @@ public record Grants(
         long promoted = Math.min(quantity, getPromotable(escrow, session));
         session.changeSlice(escrow, quantity - promoted, -promoted);
         checkExclusiveParts(escrow);
-        
+
         if (promoted > 0) {
             session.getDirectives().addPromotion(escrow.getKey(), promoted);
         }
-        if (quantity > promoted) { checkOversellLimit(escrow);
+        if (quantity > promoted) {
+            checkOversellLimit(escrow);
             session.getDirectives().addGrant(escrow.getKey(), quantity - promoted);
         }
-        workCounts.grantCount++;
+        workCounts.add(WorkCounts.Kind.GRANT, 1);
     }
 
     /** Grants as much of {@code quantity} as needs no reclaim. */
@@ -110,16 +111,17 @@ public record Grants(
         long granted = Math.min(quantity, getHeadroom(escrow));
         if (granted > 0 && session.acceptsGrants() && session.hasStockRecords()) {
             session.changeSlice(escrow, granted, granted);
- checkOversellLimit(escrow);
+            checkOversellLimit(escrow);
             session.getDirectives().addStandbyGrant(escrow.getKey(), granted);
-            workCounts.grantCount++;
+            workCounts.add(WorkCounts.Kind.GRANT, 1);
         }
     }
 
     /** Only a reclaim leaves the pool negative. The check then reads the cells, and does not trust the caller's sums. */
     private void checkExclusiveParts(Escrow escrow) {
         escrow.checkInvariant(
-                escrow.getPool() >= 0 || sessions.isShortagePartitioned(escrow), "exclusive parts of live stores <= balance");
+                escrow.getPool() >= 0 || sessions.isShortagePartitioned(escrow),
+                "exclusive parts of live stores <= balance");
     }
 
     private void checkOversellLimit(Escrow escrow) {

@@ -1,8 +1,9 @@
 package com.valmere.escrow.hub.ledger.allocation;
-import java.util.ArrayDeque;
-import com.valmere.escrow.hub.wire.RebalancerImage;
-import com.valmere.escrow.hub.ledger.table.Item;
+
 import com.valmere.escrow.hub.ledger.session.Session;
+import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.wire.RebalancerImage;
+import java.util.ArrayDeque;
 
 /**
  * The items that wait for a pass of the {@link Rebalancer}, oldest first. The slots of an item's cell table are divided into up
@@ -11,8 +12,11 @@ import com.valmere.escrow.hub.ledger.session.Session;
 final class PassQueue {
     static final long ALL_GROUPS = -1;
 
-    /** 24 to 48 stores on average, whose cells are adjacent in memory. */
-    private static final int MIN_SLOTS_PER_GROUP = 64;
+    /** 6 to 12 stores on average, whose cells are adjacent in memory. */
+    private static final int MIN_SLOTS_PER_GROUP = 16;
+
+    /** An item with no more slots, and so at most 48 stores, is not divided. */
+    private static final int MAX_UNDIVIDED_SLOT_COUNT = 64;
 
     private record Request(int itemIndex, long ledgerIndex) {}
 
@@ -22,9 +26,11 @@ final class PassQueue {
         return Math.max(MIN_SLOTS_PER_GROUP, item.getCellSlotCount() / Long.SIZE);
     }
 
-    /** Returns the bit of the store's group, or all bits if it has no cell. */
+    /** Returns the bit of the store's group, or all bits if it is in none. */
     static long getGroupMask(Item item, Session store) {
-        return item.hasCell(store) ? 1L << (item.getSlotOf(store) / getSlotsPerGroup(item)) : ALL_GROUPS;
+        return item.getCellSlotCount() > MAX_UNDIVIDED_SLOT_COUNT && item.hasCell(store)
+                ? 1L << (item.getSlotOf(store) / getSlotsPerGroup(item))
+                : ALL_GROUPS;
     }
 
     /** An item that waits already keeps its position. */

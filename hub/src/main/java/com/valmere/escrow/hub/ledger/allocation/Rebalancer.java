@@ -1,8 +1,8 @@
 package com.valmere.escrow.hub.ledger.allocation;
-import java.util.ArrayList;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
+import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -10,24 +10,24 @@ import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.RebalancerImage;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves items' slices towards their {@link SlicePlan}, in passes on which each tick spends a bounded budget.
  *
  * <p>A sale costs nothing until it leaves its store low by the levels of the item's last full pass. A pass then plans only that
- * store's {@linkplain PassQueue group}, with the units that the group and the pool have. A <em>full pass</em> plans all stores and
- * sets new levels. It follows new stock, a borrow, or a group's failure to serve its own stores. So the work follows the sales,
+ * store's {@linkplain PassQueue group}, with the units that the group and the pool have. If those do not suffice, it doubles the
+ * group until they do. A <em>full pass</em> plans all stores and sets new levels. It also follows new stock and a borrow. So the work follows the sales,
  * and not the number of stores.
  */
 public final class Rebalancer {
     private static final int STORE_VISITS_PER_TICK = 30_000;
-    
 
     private final EscrowTable table;
     private final Sessions sessions;
@@ -39,11 +39,8 @@ public final class Rebalancer {
     private final BitSet restockedItems = new BitSet();
     private final BitSet lentItems = new BitSet();
 
-    /** The items for whose low stores a full pass has recalled units. A donor's group would only take them back. */
-    private final BitSet recalledItems = new BitSet();
-
- /** What is left of the current tick's budget. */
- private int remainingVisitCount;
+    /** What is left of the current tick's budget. */
+    private int remainingVisitCount;
 
     public Rebalancer(EscrowTable table, Sessions sessions, Grants grants, WatchedKeys watchedKeys, LedgerClock clock) {
         this.table = table;
@@ -64,6 +61,13 @@ public final class Rebalancer {
         queue.addRequest(item, PassQueue.getGroupMask(item, store), clock.getLedgerIndex());
     }
 
+    /** Requests the pass that allocates what {@code store} has released. Its own group would only take the units back. */
+    void requestPassForRelease(Item item, Session store) {
+        long waitingGroups = item.getWaitingGroups();
+        queue.addRequest(
+                item, waitingGroups == 0 ? PassQueue.getGroupMask(item, store) : waitingGroups, clock.getLedgerIndex());
+    }
+
     /** Has the item's next pass fill every margin. Otherwise the stores that were stocked first would keep most of the limit. */
     public void markRestocked(Item item) {
         restockedItems.set(item.getIndex());
@@ -81,7 +85,8 @@ public final class Rebalancer {
     /** Call after a sale at {@code store}. */
     void requestPassIfLow(Item item, Session store) {
         long ownGoods = Math.max(0, item.getStock(store));
-        if (SlicePlan.isBelowLevels(item, ownGoods, item.getHeld(store), item.getExclusive(store)) || hasExcessStandby(item)) {
+        if (SlicePlan.isBelowLevels(item, ownGoods, item.getHeld(store), item.getExclusive(store))
+                || hasExcessStandby(item)) {
             requestGroupPass(item, store);
         }
     }
@@ -115,7 +120,7 @@ public final class Rebalancer {
         restockedItems.clear(item.getIndex());
         lentItems.clear(item.getIndex());
         if (trimStandby(item)) {
- remainingVisitCount -= item.getCellCount();
+            remainingVisitCount -= item.getCellCount();
             watchedKeys.markForReview(item);
         }
     }
@@ -125,29 +130,63 @@ public final class Rebalancer {
         boolean hasUnitsForAll = item.getUnassigned() >= sessions.getOpenStoreCount();
         SlicePlan plan = createPlan(item, hasUnitsForAll ? sessions.getAll() : sessions.getPossibleHolders(item));
         plan.saveLevels();
-        recalledItems.set(item.getIndex(), executePlan(item, plan));
+        grantToLowStores(item, plan);
+        // Only stores that carry the item get the rest, because any other would need a new cell.
+        for (int i = 0; i < plan.stores.size() && item.mayHaveStandby(); i++) {
+            if (plan.isCarrier(i)) {
+                grantPlannedUnits(item, plan, i);
+            }
+        }
+        item.setWaitingGroups(0);
+        if (recallForLowStores(item, plan)) {
+            item.setWaitingGroups(
+                    restockedItems.get(item.getIndex()) ? PassQueue.ALL_GROUPS : getLowGroups(item, plan));
+        }
+    }
+
+    private static long getLowGroups(Item item, SlicePlan plan) {
+        long groupMask = 0;
+        for (int i = 0; i < plan.stores.size(); i++) {
+            groupMask |=
+                    plan.isExclusiveLow(i) || plan.isSliceLow(i) ? PassQueue.getGroupMask(item, plan.stores.get(i)) : 0;
+        }
+        return groupMask;
     }
 
     /** Returns false if the item needs a full pass. */
     private boolean tryGroupPasses(Item item, long groupMask) {
-        int slotsPerGroup = PassQueue.getSlotsPerGroup(item);
-        if (2 * Long.bitCount(groupMask) * slotsPerGroup > item.getCellSlotCount() || recalledItems.get(item.getIndex())) {
+        if (groupMask == PassQueue.ALL_GROUPS) {
             return false;
         }
         for (long remainingMask = groupMask; remainingMask != 0; remainingMask &= remainingMask - 1) {
-            int firstSlot = Long.numberOfTrailingZeros(remainingMask) * slotsPerGroup;
-            SlicePlan plan = createPlan(item, sessions.listCellOwners(item, firstSlot, slotsPerGroup));
-            if (plan.needsOtherStores()) {
+            int group = Long.numberOfTrailingZeros(remainingMask);
+            SlicePlan plan = findGroupPlan(item, group);
+            if (plan == null) {
                 return false;
             }
-            executePlan(item, plan);
+            grantToLowStores(item, plan);
+            long otherGroups = item.getWaitingGroups() & ~(1L << group);
+            item.setWaitingGroups(recallForLowStores(item, plan) ? otherGroups | 1L << group : otherGroups);
         }
         return true;
     }
 
+    /** Plans the fewest slots around {@code group} whose stores need no others. Returns null if that takes all slots. */
+    private @Nullable SlicePlan findGroupPlan(Item item, int group) {
+        int slotsPerGroup = PassQueue.getSlotsPerGroup(item);
+        for (int slotCount = slotsPerGroup; slotCount < item.getCellSlotCount(); slotCount *= 2) {
+            int firstSlot = group * slotsPerGroup / slotCount * slotCount;
+            SlicePlan plan = createPlan(item, sessions.listCellOwners(item, firstSlot, slotCount));
+            if (!plan.needsOtherStores()) {
+                return plan;
+            }
+        }
+        return null;
+    }
+
     private SlicePlan createPlan(Item item, List<Session> stores) {
         remainingVisitCount -= stores.size();
-        grants.workCounts().visitedStoreCount += stores.size();
+        grants.workCounts().add(WorkCounts.Kind.VISITED_STORE, stores.size());
         List<Session> grantees = new ArrayList<>(stores.size());
         for (Session store : stores) {
             if (store.acceptsGrants()) {
@@ -155,12 +194,6 @@ public final class Rebalancer {
             }
         }
         return new SlicePlan(item, grantees, grants.policy(), grants.getOversellLimit(item));
-    }
-
-    /** Returns whether a low store waits for recalled units. */
-    private boolean executePlan(Item item, SlicePlan plan) {
-        grantFreeUnits(item, plan);
-        return recallForLowStores(item, plan);
     }
 
     /**
@@ -186,18 +219,9 @@ public final class Rebalancer {
                 && (grants.getHeadroom(item) < 0 || item.getTotalHeld() > SlicePlan.getMaxLiveHeld(item));
     }
 
-    /**
-     * Serves low stores first. Of the others, only those that carry the item get a grant, because any other would need
-     * a new cell.
-     */
-    private void grantFreeUnits(Item item, SlicePlan plan) {
+    private void grantToLowStores(Item item, SlicePlan plan) {
         for (int i = 0; i < plan.stores.size(); i++) {
             if (plan.isExclusiveLow(i) || plan.isSliceLow(i)) {
-                grantPlannedUnits(item, plan, i);
-            }
-        }
-        for (int i = 0; i < plan.stores.size() && item.mayHaveStandby(); i++) {
-            if (plan.isCarrier(i)) {
                 grantPlannedUnits(item, plan, i);
             }
         }
@@ -216,6 +240,7 @@ public final class Rebalancer {
         }
     }
 
+    /** Returns whether a store waits for recalled units. */
     private boolean recallForLowStores(Item item, SlicePlan plan) {
         long missingExclusive = -Math.max(0, item.getPool());
         long missingHeld = -plan.getHeadroom();
@@ -238,7 +263,8 @@ public final class Rebalancer {
                 missingExclusive,
                 i -> Recalls.getExpectedExclusive(item, plan.stores.get(i)),
                 i -> recalls.lowerExclusive(item, plan.stores.get(i), plan.exclusiveParts[i]));
- return missingHeld > 0 || missingExclusive > 0; }
+        return missingHeld > 0 || missingExclusive > 0;
+    }
 
     /**
      * Calls {@code recall} for the indexes furthest above their targets, until that and the recalls in flight cover {@code quantity}.
@@ -268,20 +294,18 @@ public final class Rebalancer {
         }
     }
 
-    
-
     public RebalancerImage toImage() {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
         queue.saveTo(image);
         return image.setLentItems(ByteString.copyFrom(lentItems.toByteArray()))
-                .setRecalledItems(ByteString.copyFrom(recalledItems.toByteArray())).setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
+                .setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
                 .build();
     }
 
     public void restore(RebalancerImage image) {
         lentItems.or(BitSet.valueOf(image.getLentItems().asReadOnlyByteBuffer()));
         restockedItems.or(BitSet.valueOf(image.getRestockedItems().asReadOnlyByteBuffer()));
-        recalledItems.or(BitSet.valueOf(image.getRecalledItems().asReadOnlyByteBuffer()));
- queue.restoreFrom(image);
+
+        queue.restoreFrom(image);
     }
 }

@@ -62,7 +62,7 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
     void recallSlice(Escrow escrow, Session session, long keptQuantity) {
         if (getKeptQuantity(session.getDirectives().findRecall(escrow.getKey())) > keptQuantity) {
             session.getDirectives().addRecall(escrow.getKey(), keptQuantity);
-            workCounts.recallCount++;
+            workCounts.add(WorkCounts.Kind.RECALL, 1);
         }
     }
 
@@ -80,7 +80,7 @@ public record Recalls(AllocationPolicy policy, LedgerClock clock, WorkCounts wor
     void demoteUnits(Escrow escrow, Session session, long keptQuantity) {
         if (getExpectedExclusive(escrow, session) > keptQuantity) {
             session.getDirectives().addDemotion(escrow.getKey(), keptQuantity);
-            workCounts.recallCount++;
+            workCounts.add(WorkCounts.Kind.RECALL, 1);
         }
     }
 

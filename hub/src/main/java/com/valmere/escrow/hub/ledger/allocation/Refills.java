@@ -50,7 +50,8 @@ public record Refills(
     public void handleRelease(Item item, Session session) {
         if (item.hasFlag(Escrow.Flag.WATCHED)) {
             rebalancer.markLent(item);
-        } else { requestGroupPassIfPlanned(item, session);
+        } else if (isPlanned(item)) {
+            rebalancer.requestPassForRelease(item, session);
         }
     }
 
@@ -96,7 +97,8 @@ public record Refills(
         long exclusive = item.getExclusive(session);
         if (isRationed ? 2 * exclusive < target : SlicePlan.isLow(exclusive, target)) {
             grants.grantFromPool(item, session, target - exclusive);
-            if (item.getExclusive(session) < target) { requestGroupPassIfPlanned(item, session);
+            if (item.getExclusive(session) < target) {
+                requestGroupPassIfPlanned(item, session);
             }
         }
     }

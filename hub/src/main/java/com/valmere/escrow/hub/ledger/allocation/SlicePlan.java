@@ -3,9 +3,7 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /**
  * The slice and the exclusive part that each of some live stores should hold of one item. The arrays are parallel to {@link #stores}.
@@ -76,7 +74,7 @@ final class SlicePlan {
      * any other store.
      */
     static boolean isBelowLevels(Item item, long ownGoods, long held, long exclusive) {
-        long slice = Math.clamp( item.getSliceLevel(), ownGoods, getMaxSlice(ownGoods, item.getLineQuantity()));
+        long slice = Math.clamp(item.getSliceLevel(), ownGoods, getMaxSlice(ownGoods, item.getLineQuantity()));
         long maxExclusive = Math.min(slice, getMaxExclusive(ownGoods, item.getLineQuantity()));
         return isSliceLow(held, ownGoods, slice) || isLow(exclusive, Math.min(maxExclusive, item.getExclusiveLevel()));
     }
@@ -87,7 +85,8 @@ final class SlicePlan {
             long slack = lineQuantities[i];
             if (slices[i] < ownGoods[i]
                     || isLow(exclusiveParts[i] + slack, entitlements[i] - ownGoods[i])
-                    || (isCarrier(i) && isBelowLevels(item, ownGoods[i], slices[i] + slack, exclusiveParts[i] + slack))) {
+                    || (isCarrier(i)
+                            && isBelowLevels(item, ownGoods[i], slices[i] + slack, exclusiveParts[i] + slack))) {
                 return true;
             }
         }
@@ -145,7 +144,8 @@ final class SlicePlan {
 
     /** Returns the level of the margins. */
     private long planSlices(long totalBudget) {
-        long budget = WaterFill.raise(slices, ownGoods, currentSlices, totalBudget).remainingBudget();
+        long budget =
+                WaterFill.raise(slices, ownGoods, currentSlices, totalBudget).remainingBudget();
         budget = WaterFill.raise(slices, entitlements, currentSlices, budget).remainingBudget();
         // Unlocated stock has no margin: its part of the limit stays free for reclaim.
         long reclaimReserve = (long) Math.ceil((double) budget * item.getUnassigned() / Math.max(1, item.getBalance()));
@@ -153,7 +153,8 @@ final class SlicePlan {
         for (int i = 0; i < caps.length; i++) {
             caps[i] = getMaxSlice(entitlements[i], lineQuantities[i]);
         }
-        return WaterFill.raise(slices, caps, currentSlices, budget - reclaimReserve).level();
+        return WaterFill.raise(slices, caps, currentSlices, budget - reclaimReserve)
+                .level();
     }
 
     /** Returns their level. */
@@ -163,7 +164,8 @@ final class SlicePlan {
         for (int i = 0; i < caps.length; i++) {
             caps[i] = Math.min(slices[i], getMaxExclusive(entitlements[i], lineQuantities[i]));
         }
-        return WaterFill.raise(exclusiveParts, caps, currentExclusiveParts, budget).level();
+        return WaterFill.raise(exclusiveParts, caps, currentExclusiveParts, budget)
+                .level();
     }
 
     private static long getMaxSlice(long entitlement, long lineQuantity) {

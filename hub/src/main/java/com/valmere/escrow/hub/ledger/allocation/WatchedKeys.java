@@ -1,11 +1,10 @@
 package com.valmere.escrow.hub.ledger.allocation;
-import java.util.function.Consumer;
-import com.valmere.escrow.hub.ledger.table.RowBatch;
 
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.RowBatch;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.protocol.Keys;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -14,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -25,7 +24,7 @@ import java.util.stream.LongStream;
  */
 public final class WatchedKeys {
     private final EscrowTable table;
- private final RowBatch batch;
+    private final RowBatch batch;
     private final LongSet itemKeys = new LongOpenHashSet();
     private final LongSet balanceKeys = new LongOpenHashSet();
     private final LongSortedSet touchedKeys = new LongAVLTreeSet();
@@ -38,7 +37,7 @@ public final class WatchedKeys {
 
     public WatchedKeys(EscrowTable table) {
         this.table = table;
- this.batch = new RowBatch(table);
+        this.batch = new RowBatch(table);
     }
 
     /** Returns the keys in an order that differs between replicas. */

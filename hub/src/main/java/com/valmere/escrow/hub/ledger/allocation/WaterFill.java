@@ -1,4 +1,5 @@
 package com.valmere.escrow.hub.ledger.allocation;
+
 import com.valmere.escrow.hub.ledger.table.Quantities;
 
 /**

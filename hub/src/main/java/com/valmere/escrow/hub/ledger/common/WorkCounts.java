@@ -1,29 +1,39 @@
 package com.valmere.escrow.hub.ledger.common;
 
 import com.valmere.escrow.hub.wire.LedgerImage;
+import java.util.Arrays;
 
 /** Totals that measure the shard's work. */
 public final class WorkCounts {
-    public long mergedEntryCount;
-    public long borrowCount;
-    public long grantCount;
-    public long recallCount;
+    /** The order is part of the snapshot format. */
+    public enum Kind {
+        MERGED_ENTRY,
+        BORROW,
+        GRANT,
+        RECALL,
+        /** A store for which a rebalancing pass has planned one item. */
+        VISITED_STORE
+    }
 
- /** The stores that rebalancing passes have planned for. */
- public long visitedStoreCount;
+    private final long[] counts = new long[Kind.values().length];
+
+    @SuppressWarnings("EnumOrdinal")
+    public void add(Kind kind, long count) {
+        counts[kind.ordinal()] += count;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public long get(Kind kind) {
+        return counts[kind.ordinal()];
+    }
 
     public void saveTo(LedgerImage.Builder image) {
-        image.addWorkCounts(mergedEntryCount)
-                .addWorkCounts(borrowCount)
-                .addWorkCounts(grantCount)
-                .addWorkCounts(recallCount).addWorkCounts(visitedStoreCount);
+        Arrays.stream(counts).forEach(image::addWorkCounts);
     }
 
     public void restoreFrom(LedgerImage image) {
-        mergedEntryCount = image.getWorkCounts(0);
-        borrowCount = image.getWorkCounts(1);
-        grantCount = image.getWorkCounts(2);
-        recallCount = image.getWorkCounts(3);
- visitedStoreCount = image.getWorkCountsCount() > 4 ? image.getWorkCounts(4) : 0;
+        for (int i = 0; i < image.getWorkCountsCount(); i++) {
+            counts[i] = image.getWorkCounts(i);
+        }
     }
 }

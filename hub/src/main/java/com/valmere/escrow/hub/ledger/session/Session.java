@@ -190,7 +190,7 @@ public final class Session implements Holder {
 
     public void addOpenClaims(int count) {
         checkTransition(openClaimCount + count >= 0, "close a claim that is not open");
- openClaimCount += count;
+        openClaimCount += count;
     }
 
     /** Returns the number of accounts of which the store holds a slice. */
@@ -320,7 +320,7 @@ public final class Session implements Holder {
 
     public void stageReport(Report report) {
         checkTransition(report.getEndPosition() >= getCursor(), "move its cursor back");
- if (report.getEndPosition() != getCursor()) {
+        if (report.getEndPosition() != getCursor()) {
             cursorFingerprint = report.getEndFingerprint();
             cursorTimeMs = report.getEndTimeMs();
         }

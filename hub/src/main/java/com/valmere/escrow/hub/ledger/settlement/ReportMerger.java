@@ -19,7 +19,6 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeyRangeSums;
-import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
@@ -186,7 +185,7 @@ public record ReportMerger(
                 isNewEpoch ? sessionCommands.fenceSession(session, lastReport.getEpoch()) : LongList.of();
 
         SumApplier applier = applySums(session, reports, isNewEpoch);
- LongSortedSet claimedKeys = applier.getOverdrawnKeys();
+        LongSortedSet claimedKeys = applier.getOverdrawnKeys();
         if (isNewEpoch) {
             watchedKeys.touchHeldBy(session);
             claimedKeys.addAll(watchedKeys.getTouched());
@@ -213,7 +212,8 @@ public record ReportMerger(
         SumApplier applier = new SumApplier(parts, session, isNewEpoch);
         for (int i = 0; i < reports.size(); i++) {
             applier.applyWithGrants(reports.get(i).getSums(), i == reports.size() - 1);
-            workCounts.mergedEntryCount += reports.get(i).getSums().getKeyCount();
+            workCounts.add(
+                    WorkCounts.Kind.MERGED_ENTRY, reports.get(i).getSums().getKeyCount());
         }
         return applier;
     }
@@ -246,7 +246,7 @@ public record ReportMerger(
     }
 
     private void addBorrow(Session session, Borrow borrow) {
-        workCounts.borrowCount++;
+        workCounts.add(WorkCounts.Kind.BORROW, 1);
         Escrow escrow = table.find(borrow.getKey());
         if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
             denials.denyUnknownKey(borrow.getKey(), session);

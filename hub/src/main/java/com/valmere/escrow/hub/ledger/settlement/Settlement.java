@@ -64,7 +64,7 @@ public final class Settlement {
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
         // In a storm, every fence comes here for every overcommitted item, and few of them are in deficit.
- if (escrow.mayHaveStandby() && sessions.isShortagePartitioned(escrow)) {
+        if (escrow.mayHaveStandby() && sessions.isShortagePartitioned(escrow)) {
             return;
         }
         List<Session> liveHolders = getLiveHolders(escrow);
@@ -73,8 +73,6 @@ public final class Settlement {
             session.addOpenClaims(1);
         }
     }
-
-    
 
     /** Adds to the store's latest claim on the key, if it has one. */
     void addSpending(long key, Session session, long quantity) {
@@ -93,7 +91,8 @@ public final class Settlement {
             return;
         }
         // With a pool, no claim has to wait for any holder.
-        List<Session> liveHolders = escrow.mayHaveStandby() && escrow.getPool() >= 0 ? List.of() : getLiveHolders(escrow);
+        List<Session> liveHolders =
+                escrow.mayHaveStandby() && escrow.getPool() >= 0 ? List.of() : getLiveHolders(escrow);
         BitSet liveHolderStores = toStoreSet(liveHolders);
         for (Claim claim : List.copyOf(claims)) {
             claim.awaitedStores.and(liveHolderStores);

@@ -1,8 +1,4 @@
 package com.valmere.escrow.hub.ledger.settlement;
-import com.valmere.escrow.hub.ledger.table.Quantities;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
 import com.valmere.escrow.hub.ledger.allocation.Refills;
@@ -12,12 +8,14 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.stock.Counts;
 import com.valmere.escrow.hub.ledger.table.Escrow;
-import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.protocol.KeySum;
-import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.wire.KeySums;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
@@ -41,8 +39,8 @@ public final class SumApplier {
     private final boolean isBacklog;
     private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
 
- /** Pairs of a key and a quantity. */
- private final LongList debits = new LongArrayList();
+    /** Pairs of a key and a quantity. */
+    private final LongList debits = new LongArrayList();
 
     SumApplier(Parts parts, Session session, boolean isBacklog) {
         this.parts = parts;

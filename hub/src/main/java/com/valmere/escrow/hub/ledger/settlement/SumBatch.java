@@ -1,15 +1,16 @@
 package com.valmere.escrow.hub.ledger.settlement;
+
 import com.valmere.escrow.hub.ledger.accounts.Accounts;
-import com.valmere.escrow.protocol.wire.KeySums;
-import com.valmere.escrow.hub.ledger.table.EscrowTable;
-import com.valmere.escrow.protocol.Keys;
-import java.util.function.BiConsumer;
-import java.util.Arrays;
+import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
+import com.valmere.escrow.hub.ledger.table.RowBatch;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.KeySumsReader;
-import com.valmere.escrow.hub.ledger.session.Session;
-import com.valmere.escrow.hub.ledger.table.RowBatch;
+import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.KeySums;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
 
 /** Pairs a report's sums with their rows, a batch at a time, in buffers that all merges of a shard share. */
 public final class SumBatch {

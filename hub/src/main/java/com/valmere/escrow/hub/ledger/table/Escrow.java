@@ -19,13 +19,11 @@ public sealed class Escrow permits Item {
     private static final int IMPORTED = 6;
     static final int CELL_TABLE = 7;
 
-    
-
     private static final int TOTAL_STANDBY = 8;
     static final int ROW_SIZE = 9;
 
     private static final long[] NO_PAGE = {};
- private static final int FLAG_BIT_COUNT = 8;
+    private static final int FLAG_BIT_COUNT = 8;
     private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
@@ -44,8 +42,8 @@ public sealed class Escrow permits Item {
         WEIGHED(32),
         /** A store has received a delivery of the item, or counted it. */
         STOCKED_BY_STORE(64),
- /** A faulty store has driven a total to {@link Quantities#LIMIT}, so it may differ from the sum of the cells. */
- SATURATED(128);
+        /** A faulty store has driven a total to {@link Quantities#LIMIT}, so it may differ from the sum of the cells. */
+        SATURATED(128);
 
         private final int bit;
 
@@ -112,7 +110,7 @@ public sealed class Escrow permits Item {
 
     public void setDebt(long debt) {
         checkInvariant(debt == 0 || (debt > 0 && debt <= -getBalance()), "0 <= new debt <= -balance");
- set(DEBT, debt);
+        set(DEBT, debt);
     }
 
     /** Returns the part of a negative balance that has no compensation yet. */
@@ -196,7 +194,7 @@ public sealed class Escrow permits Item {
     public void setStandby(Holder holder, long standby) {
         selectOrAddCell(holder);
         checkInvariant(standby <= getCellField(Cells.HELD), "standby part <= slice");
- add(TOTAL_STANDBY, standby - getCellField(Cells.STANDBY));
+        add(TOTAL_STANDBY, standby - getCellField(Cells.STANDBY));
         setCellField(Cells.STANDBY, standby);
     }
 

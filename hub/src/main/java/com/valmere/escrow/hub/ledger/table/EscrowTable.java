@@ -5,7 +5,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +17,21 @@ public final class EscrowTable {
     private final int shardCount;
     final PagedRows itemRows;
     final PagedRows balanceRows;
-    
+
     final Cells balanceCells;
     final Cells itemCells;
 
     /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
     final BalanceIndex balanceIndex;
 
-    
-
     public EscrowTable(int shard, int shardCount) {
-        this(shard, shardCount, new PagedRows(Item.ITEM_ROW_SIZE), new PagedRows(Escrow.ROW_SIZE), new PagedRows(Cells.BALANCE_CELL_SIZE), new PagedRows(Cells.ITEM_CELL_SIZE));
+        this(
+                shard,
+                shardCount,
+                new PagedRows(Item.ITEM_ROW_SIZE),
+                new PagedRows(Escrow.ROW_SIZE),
+                new PagedRows(Cells.BALANCE_CELL_SIZE),
+                new PagedRows(Cells.ITEM_CELL_SIZE));
     }
 
     private EscrowTable(
@@ -36,13 +39,14 @@ public final class EscrowTable {
             int shardCount,
             PagedRows itemRows,
             PagedRows balanceRows,
-            PagedRows balanceCellRows, PagedRows itemCellRows) {
+            PagedRows balanceCellRows,
+            PagedRows itemCellRows) {
         this.shard = shard;
         this.shardCount = shardCount;
         this.itemRows = itemRows;
         this.balanceRows = balanceRows;
         this.balanceCells = new Cells(balanceCellRows);
- this.itemCells = new Cells(itemCellRows);
+        this.itemCells = new Cells(itemCellRows);
         this.balanceIndex = new BalanceIndex(balanceRows);
     }
 
@@ -84,7 +88,7 @@ public final class EscrowTable {
         Item item = getItem(itemRows.appendRows(1));
         item.set(Escrow.KEY, Keys.ofItem(item.getIndex(), shard, shardCount));
         item.setOversellLimit(Item.DEFAULT_OVERSELL_LIMIT);
- item.setLevels(Quantities.LIMIT, Quantities.LIMIT);
+        item.setLevels(Quantities.LIMIT, Quantities.LIMIT);
         return item;
     }
 
@@ -124,7 +128,8 @@ public final class EscrowTable {
                 shardCount,
                 itemRows.freeze(),
                 balanceRows.freeze(),
-                balanceCells.rows().freeze(), itemCells.rows().freeze());
+                balanceCells.rows().freeze(),
+                itemCells.rows().freeze());
     }
 
     public void releaseFrozenCopy() {

@@ -28,7 +28,9 @@ public final class Item extends Escrow {
     private static final int EXCLUSIVE_LEVEL = TOTAL_STOCK + 4;
     private static final int REQUESTED_GROUPS = TOTAL_STOCK + 5;
 
-    static final int ITEM_ROW_SIZE = TOTAL_STOCK + 6;
+    private static final int WAITING_GROUPS = TOTAL_STOCK + 6;
+
+    static final int ITEM_ROW_SIZE = TOTAL_STOCK + 7;
 
     /** Allows the slices of one of the three regions to be reclaimed in full. */
     private static final int OVERSELL_DIVISOR = 3;
@@ -243,6 +245,15 @@ public final class Item extends Escrow {
 
     public void setRequestedGroups(long groupMask) {
         set(REQUESTED_GROUPS, groupMask);
+    }
+
+    /** Returns a bit for each group of stores that waits for recalled units. */
+    public long getWaitingGroups() {
+        return get(WAITING_GROUPS);
+    }
+
+    public void setWaitingGroups(long groupMask) {
+        set(WAITING_GROUPS, groupMask);
     }
 
     private boolean hasCellFlag(Holder holder, long flag) {

@@ -16,7 +16,7 @@ import java.util.BitSet;
 final class PagedRows {
     private static final int PAGE_BITS = 9;
     private static final int ROWS_PER_PAGE = 1 << PAGE_BITS;
- private static final int LONGS_PER_CACHE_LINE = 8;
+    private static final int LONGS_PER_CACHE_LINE = 8;
 
     private final int rowSize;
     private final BitSet sharedPages = new BitSet();

@@ -1,9 +1,10 @@
 package com.valmere.escrow.hub.ledger.table;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.Objects;
+
 import com.valmere.escrow.protocol.Keys;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of several keys together. One key takes up to four dependent cache misses: its index slot, its row, a page
@@ -97,7 +98,8 @@ public final class RowBatch {
         long total = 0;
         for (int i = 0; i < count; i++) {
             if (needsCell[i]) {
-                total += (Keys.isItem(keys[i]) ? table.itemCells : table.balanceCells).readFirstProbes(cellTables[i], store);
+                total += (Keys.isItem(keys[i]) ? table.itemCells : table.balanceCells)
+                        .readFirstProbes(cellTables[i], store);
             }
         }
         return total;

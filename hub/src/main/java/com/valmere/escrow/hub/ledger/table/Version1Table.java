@@ -40,9 +40,10 @@ final class Version1Table {
                 row.set(Escrow.ROW_SIZE + field, longs.get(offset + ROW_SIZE + field, 0));
             }
             if (row.getCellCount() > 0) {
-                row.set(Escrow.CELL_TABLE, copyCells(cells, row.get(Escrow.CELL_TABLE), row.cells)); }
- // Version 1 did not record saturation.
- row.setFlag(Escrow.Flag.SATURATED, !row.hasConsistentTotals());
+                row.set(Escrow.CELL_TABLE, copyCells(cells, row.get(Escrow.CELL_TABLE), row.cells));
+            }
+            // Version 1 did not record saturation.
+            row.setFlag(Escrow.Flag.SATURATED, !row.hasConsistentTotals());
         }
     }
 
