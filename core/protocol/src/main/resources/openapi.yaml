@@ -387,6 +387,22 @@ paths:
                   log_id: {type: string, description: Names the log in a rebuild's `salvaged_logs`.}
                   page: {type: [string, 'null'], description: Opaque. Null after the end of the log.}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/logs/{name}/digest:
+    get:
+      tags: [store]
+      operationId: readLogDigest
+      summary: Read the digest of a log's operations, to compare it with the history's
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: last, in: query, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200':
+          description: The digest of the first consecutive events in the range. Its range is empty after the last.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RangeDigest'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/logs/{name}/doubts:
     get:
       tags: [store]
@@ -1324,6 +1340,22 @@ paths:
                 properties:
                   is_forked: {type: boolean, description: 'The hubs differ, until `escrow store salvage` repairs them.'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/history-digest:
+    get:
+      tags: [hub]
+      operationId: readHistoryDigest
+      summary: Read the digest of a store's archived operations
+      parameters:
+        - $ref: '#/components/parameters/Store'
+        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: last, in: query, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200':
+          description: The digest of the part of the range that this hub has archived and not pruned.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RangeDigest'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/salvage:
     get:
       tags: [hub]
@@ -1401,7 +1433,11 @@ paths:
                       properties:
                         till: {type: string}
                         sequence: {type: integer, format: int64}
-                  complete_through: {type: integer, format: int64, description: The `after` of the log's next page.}
+                  last_position: {type: integer, format: int64, description: The page's last position.}
+                  complete_through:
+                    type: integer
+                    format: int64
+                    description: The `after` of the log's next page, if its digest up to there equals the history's.
         default: {$ref: '#/components/responses/Problem'}
   /v1/audits/{id}:
     put:
@@ -1976,6 +2012,13 @@ components:
         code: {$ref: '#/components/schemas/GiftCardCode', description: Only for a gift-card issue.}
         found_lines: {$ref: '#/components/schemas/StockLines'}
         pending_lines: {$ref: '#/components/schemas/StockLines'}
+    RangeDigest:
+      type: object
+      required: [after_position, last_position, digest]
+      properties:
+        after_position: {type: integer, format: int64}
+        last_position: {type: integer, format: int64}
+        digest: {type: string, description: Equal for equal operations at equal positions.}
     RequestKeys:
       type: object
       required: [requests]

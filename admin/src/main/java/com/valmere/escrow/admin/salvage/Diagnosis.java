@@ -6,6 +6,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.LogSummary;
 import com.valmere.escrow.store.salvage.PreservedLogs;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
+import com.valmere.escrow.store.salvage.SalvageSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,13 @@ public record Diagnosis(
                 && earlier.archivedPosition() < summary.minArchivedPosition()
                 && client.probeHistoryLoss(store, summary.minArchivedPosition())) {
             findings.add("cannot upload its history, because the hubs have lost what precedes its log");
+        }
+        SalvageSource log = new RemoteLog(client, List.copyOf(logsByNode.keySet()), SalvageEndpoints.CURRENT_LOG);
+        if (findings.isEmpty()
+                && !LogDifferences.compareLog(client, store, log, summary.startPosition())
+                        .ranges()
+                        .isEmpty()) {
+            findings.add("has other operations in its log than the hubs have archived");
         }
         return new Diagnosis(store, true, findings, omissions, silentNodes);
     }

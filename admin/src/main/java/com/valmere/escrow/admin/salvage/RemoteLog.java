@@ -1,5 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
+import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.RequestKey;
@@ -20,6 +21,11 @@ record RemoteLog(SalvageClient client, List<NodeId> nodes, String name) implemen
                 "?after=" + afterPosition + "&" + SalvageClient.formatStampPositions(stampPositions),
                 null,
                 Page.class);
+    }
+
+    @Override
+    public RangeDigest readDigest(long afterPosition, long lastPosition) {
+        return callLog("GET", "/digest?after=" + afterPosition + "&last=" + lastPosition, null, RangeDigest.class);
     }
 
     @Override

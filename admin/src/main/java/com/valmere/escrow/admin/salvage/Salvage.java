@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -30,7 +32,7 @@ import java.util.function.IntPredicate;
  * adopts a restart point, and a node deletes a preserved log, only if that restart point names the log as salvaged.
  */
 public final class Salvage {
-    private record NamedLog(String name, SalvageSource source, boolean isDiscarded) {}
+    private record NamedLog(String name, SalvageSource source, boolean isDiscarded, LogDifferences differences) {}
 
     private record SalvagedStore(int store, List<String> logIds) {}
 
@@ -81,6 +83,19 @@ public final class Salvage {
         runAll(stores, this::requireOpen);
         requireLinks(stores);
         runAll(stores, this::waitUntilUploaded);
+        // A comparison reads the whole log, so it precedes the pause.
+        Map<Integer, NamedLog> currentLogByStore = new ConcurrentHashMap<>();
+        runAll(
+                stores,
+                store -> currentLogByStore.put(
+                        store,
+                        compareLog(
+                                store,
+                                CURRENT_LOG_NAME,
+                                new RemoteLog(
+                                        client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG),
+                                false)));
+
         progressListener.accept("Pausing the tills.");
         runAll(stores, this::fenceStore);
         runAll(stores, store -> {
@@ -88,8 +103,11 @@ public final class Salvage {
             waitUntilUploaded(store);
         });
         progressListener.accept("Merging the logs into the history and the ledger.");
-        List<SalvagedStore> salvaged =
-                access.mapAll(stores, store -> new SalvagedStore(store, salvageRunningStore(store, stoppedLogs)));
+        List<SalvagedStore> salvaged = access.mapAll(
+                stores,
+                store -> new SalvagedStore(
+                        store,
+                        salvageRunningStore(store, Objects.requireNonNull(currentLogByStore.get(store)), stoppedLogs)));
         progressListener.accept("Restarting the stores with new slices.");
         access.mapAll(
                 salvaged,
@@ -175,17 +193,15 @@ public final class Salvage {
         });
     }
 
-    private List<String> salvageRunningStore(int store, List<StoppedLog> stoppedLogs) {
+    private List<String> salvageRunningStore(int store, NamedLog currentLog, List<StoppedLog> stoppedLogs) {
         // The restart point of an interrupted salvage may restart the store after its fence.
         waitForStore(store, "stop recording", _ -> fenceStore(store) && client.tryCloseHistory(store));
         List<NamedLog> logs = new ArrayList<>();
-        logs.add(new NamedLog(
-                CURRENT_LOG_NAME,
-                new RemoteLog(client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG),
-                false));
+        logs.add(currentLog);
         client.probeNodes(store)
                 .forEach((node, nodeLogs) -> nodeLogs.preservedLogs()
-                        .forEach(log -> logs.add(new NamedLog(
+                        .forEach(log -> logs.add(compareLog(
+                                store,
                                 "the log " + log.name() + " of " + node,
                                 new RemoteLog(client, List.of(node), log.name()),
                                 false))));
@@ -193,10 +209,14 @@ public final class Salvage {
         return salvageLogs(store, logs);
     }
 
-    private static List<NamedLog> listStoppedLogs(int store, List<StoppedLog> stoppedLogs) {
+    private NamedLog compareLog(int store, String name, SalvageSource source, boolean isDiscarded) {
+        return new NamedLog(name, source, isDiscarded, LogDifferences.compareLog(client, store, source, 0));
+    }
+
+    private List<NamedLog> listStoppedLogs(int store, List<StoppedLog> stoppedLogs) {
         return stoppedLogs.stream()
                 .filter(stopped -> stopped.log().getStore() == store)
-                .map(stopped -> new NamedLog(stopped.name(), stopped.log(), stopped.isDiscarded()))
+                .map(stopped -> compareLog(store, stopped.name(), stopped.log(), stopped.isDiscarded()))
                 .toList();
     }
 
@@ -207,7 +227,7 @@ public final class Salvage {
         DoubtResolver resolver = new DoubtResolver(client, store);
         try {
             for (NamedLog log : logs) {
-                salvageLog(store, log.name(), log.source(), status).ifPresent(logIds::add);
+                salvageLog(store, log, status).ifPresent(logIds::add);
                 resolver.addLog(log.source(), readDoubts(store, log));
             }
             resolver.salvageRequests()
@@ -232,13 +252,14 @@ public final class Salvage {
     }
 
     /** Returns the id of the log, unless it must be kept. */
-    private Optional<String> salvageLog(int store, String name, SalvageSource log, SalvageStatus status)
-            throws IOException {
+    private Optional<String> salvageLog(int store, NamedLog log, SalvageStatus status) throws IOException {
+        String name = log.name();
         SalvagedPage total = SalvagedPage.NONE;
-        SalvageSource.Page page = log.readPage(0, status.stampPositions());
+        SalvageSource.Page page = log.source().readPage(0, status.stampPositions());
         while (page.page() != null) {
             total = total.addPage(client.salvagePage(store, page.page()));
-            page = log.readPage(total.completeThrough(), status.stampPositions());
+            long afterPosition = log.differences().limitSkip(total.lastPosition(), total.completeThrough());
+            page = log.source().readPage(afterPosition, status.stampPositions());
         }
         reportCount(store, total.salvagedCount(), "operations salvaged from " + name);
         reportCount(

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
@@ -72,6 +73,14 @@ record SalvageClient(NodeAccess access, Duration timeout) {
                 .allMatch(node -> probeNode(node, getStorePath(store, "/salvage"), SalvageStatus.class)
                         .filter(status -> status.archivedPosition() < position)
                         .isPresent());
+    }
+
+    RangeDigest readHistoryDigest(int store, long afterPosition, long lastPosition) {
+        return callHubs(
+                "GET",
+                getStorePath(store, "/history-digest?after=" + afterPosition + "&last=" + lastPosition),
+                null,
+                RangeDigest.class);
     }
 
     /** Returns the stores from which a shard has just heard. */

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Appends to a store's history the operations of a surviving log that it lacks. They get positions after every shard's
  * cursor, in a generation that no store uses, so the next rebuild merges each once.
  *
- * <p>The shards commit their part first, and ignore its repetition. The append is atomic, and a repeated page then has
+ * <p>The shards first record what the page shows of their sums, which is idempotent. The append is atomic, and a repeated page then has
  * nothing missing. A crash at any point therefore only needs the page again. Confined to the event loop.
  */
 record PageSalvager(
@@ -56,7 +56,7 @@ record PageSalvager(
                 .thenCompose(shards -> requireSameItems(page)
                         .thenCompose(_ ->
                                 runPlan(shards, history -> createPlan(DecodedPage.decodePage(page), shards, history))))
-                // A hub that has joined two branches has the log's last operation, and may still lack earlier ones.
+                // The repair of a fork needs this log's evidence of what the shards have merged.
                 .thenCompose(result -> result.completeThrough() == pagePosition
                         ? CompletableFuture.completedFuture(result)
                         : comparer.detectFork(store)
@@ -176,6 +176,7 @@ record PageSalvager(
                                         .map(recorded -> recorded.request().identity())
                                         .toList()
                                 : List.of(),
+                        page.header().getLastPosition(),
                         findCompletePosition(page, allEvidence, history)));
     }
 

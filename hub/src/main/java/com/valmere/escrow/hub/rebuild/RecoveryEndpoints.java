@@ -4,8 +4,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.RenderedResponses;
 import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.wire.HistoryDigest;
 import com.valmere.escrow.hub.wire.HistoryRequest;
+import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.NodeId;
@@ -39,6 +42,12 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                 this::rebuildStore);
         routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
         routes.add("GET", "/v1/stores/{store}/archive-fork", Routes.Access.READ, this::detectFork);
+        routes.add(
+                "GET",
+                "/v1/stores/{store}/history-digest",
+                Routes.Access.READ,
+                List.of("after", "last"),
+                this::readDigest);
         routes.add("POST", "/v1/stores/{store}/salvage", Routes.Access.ADMIN, this::salvagePage);
     }
 
@@ -70,6 +79,20 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
     private CompletableFuture<HttpResponse> detectFork(HttpRequest request) {
         return client.detectFork(QueryParameters.getStore(request))
                 .thenApply(isForked -> HttpResponse.ofJson(200, Map.of("is_forked", isForked)));
+    }
+
+    private CompletableFuture<HttpResponse> readDigest(HttpRequest request) {
+        HistoryDigest range = HistoryDigest.newBuilder()
+                .setStore(QueryParameters.getStore(request))
+                .setAfterPosition(request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0))
+                .setLastPosition(request.getIntegerParameter("last", 0, Long.MAX_VALUE, Long.MAX_VALUE))
+                .build();
+        return client.callAnyHub(
+                        Keys.getHomeShard(range.getStore(), shardCount),
+                        HistoryRequest.newBuilder().setGetDigest(range).build())
+                .thenApply(HistoryResponse::getDigest)
+                .thenApply(digest -> HttpResponse.ofJson(
+                        200, RangeDigest.of(digest.getAfterPosition(), digest.getLastPosition(), digest.getValue())));
     }
 
     private CompletableFuture<HttpResponse> salvagePage(HttpRequest request) {

@@ -11,18 +11,21 @@ import java.util.stream.Stream;
  * @param reusedIdentityCount those of them under whose identity the history has another request too
  * @param prunedIdentities the operations that were left out because pruned history may have held them
  * @param inDoubtIdentities the salvaged operations of a page of requests in doubt
- * @param completeThrough the history has the log's operations from the page's start through this position
+ * @param lastPosition the page's last position
+ * @param completeThrough the history has the log's operations through this position, unless their digests differ
  */
 public record SalvagedPage(
         long salvagedCount,
         long reusedIdentityCount,
         List<Identity> prunedIdentities,
         List<Identity> inDoubtIdentities,
+        long lastPosition,
         long completeThrough) {
-    public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), List.of(), 0);
+    public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), List.of(), 0, 0);
 
     SalvagedPage withCompleteThrough(long position) {
-        return new SalvagedPage(salvagedCount, reusedIdentityCount, prunedIdentities, inDoubtIdentities, position);
+        return new SalvagedPage(
+                salvagedCount, reusedIdentityCount, prunedIdentities, inDoubtIdentities, lastPosition, position);
     }
 
     /** Returns the total of this page and a later one. */
@@ -34,6 +37,7 @@ public record SalvagedPage(
                         .toList(),
                 Stream.concat(inDoubtIdentities.stream(), later.inDoubtIdentities.stream())
                         .toList(),
+                later.lastPosition,
                 later.completeThrough);
     }
 }

@@ -111,7 +111,8 @@ final class ShardReconciler {
         if (isInRange && !exceptions.hasException(recorded)) {
             mergedCount++;
         }
-        if (mergedCount == 0) {
+        // A merged charge may have been queued on the shard's branch. A page stages one at its original position.
+        if (mergedCount == 0 || !isSalvaged) {
             report.addIfCharge(recorded);
         }
         // This shard was restored from a backup that precedes the salvage of its own gap.

@@ -21,7 +21,11 @@ import tools.jackson.core.JacksonException;
 
 /** Serves one node's event logs to a salvage. All of them only read, so a till token suffices. */
 public record SalvageEndpoints(
-        NodeContext context, Replica<?> replica, StoreStateMachine stateMachine, PreservedLogs preservedLogs) {
+        NodeContext context,
+        Replica<?> replica,
+        StoreStateMachine stateMachine,
+        PreservedLogs preservedLogs,
+        LogDigests currentDigests) {
     /** The name of the log that the store's group writes. */
     public static final String CURRENT_LOG = "current";
 
@@ -38,6 +42,7 @@ public record SalvageEndpoints(
     public void registerRoutes(Routes routes) {
         routes.add("GET", "/v1/logs", Routes.Access.TILL, _ -> listLogs());
         routes.add("GET", "/v1/logs/{name}", Routes.Access.TILL, List.of("after", "stamp_positions"), this::readPage);
+        routes.add("GET", "/v1/logs/{name}/digest", Routes.Access.TILL, List.of("after", "last"), this::readDigest);
         routes.add("GET", "/v1/logs/{name}/doubts", Routes.Access.TILL, List.of("after"), this::readDoubts);
         routes.add("POST", "/v1/logs/{name}/settled-requests", Routes.Access.TILL, this::findSettledRequests);
         routes.add("GET", "/v1/log-summary", Routes.Access.TILL, List.of("stamp_positions"), this::getSummary);
@@ -58,6 +63,17 @@ public record SalvageEndpoints(
             SalvageSource.Page page = log.readPage(afterPosition, stampPositions);
             return name.equals(CURRENT_LOG) ? page : new SalvageSource.Page(preservedLogs.getLogId(name), page.page());
         });
+    }
+
+    private CompletableFuture<HttpResponse> readDigest(HttpRequest request) {
+        long afterPosition = request.getIntegerParameter("after", 0, Long.MAX_VALUE, 0);
+        long lastPosition = request.getIntegerParameter("last", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        return request.getPathParameter("name").equals(CURRENT_LOG)
+                ? openCurrentLog()
+                        .thenCompose(log -> context.loop()
+                                .runInBackground(() -> HttpResponse.ofJson(
+                                        200, log.readDigest(currentDigests, afterPosition, lastPosition))))
+                : readLog(request, log -> log.readDigest(afterPosition, lastPosition));
     }
 
     private CompletableFuture<HttpResponse> readDoubts(HttpRequest request) {

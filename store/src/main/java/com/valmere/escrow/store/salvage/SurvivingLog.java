@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.BlockEncoder;
+import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.LogPage;
@@ -131,6 +132,15 @@ public final class SurvivingLog implements SalvageSource {
         return new Page(
                 reader.readLogId(),
                 Base64.getEncoder().encodeToString(page.build().toByteArray()));
+    }
+
+    @Override
+    public RangeDigest readDigest(long afterPosition, long lastPosition) throws IOException {
+        return readDigest(new LogDigests(), afterPosition, lastPosition);
+    }
+
+    RangeDigest readDigest(LogDigests digests, long afterPosition, long lastPosition) throws IOException {
+        return digests.readDigest(reader, afterPosition, lastPosition);
     }
 
     List<EventStamp> readStamps(List<Long> positions) throws IOException {

@@ -96,6 +96,21 @@ class ArchiveForkTest extends SalvageFixture {
     }
 
     @Test
+    void historyThatEveryHubHasJoinedIsAFindingUntilItIsSalvaged() throws IOException {
+        for (int i = 0; i < SALE_COUNT_ABOVE_ONE_PAGE; i++) {
+            sellItems(1, 1);
+        }
+        joinBranchesAtFirstHub().heal();
+        deleteArchives(listOtherHubNodes());
+        assertThat(listFindings())
+                .containsExactly("store 1 has other operations in its log than the hubs have archived");
+
+        salvageStore();
+
+        assertRecovered(SALE_COUNT_ABOVE_ONE_PAGE + 11);
+    }
+
+    @Test
     void unreportedSaleThatTheArchiveSkippedIsNotSubtractedBeforeItsSalvage() throws IOException {
         client.await(createSale(100));
         simulator.runFor(UPLOAD_TIME_MS);

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage at hubs that have lost part of their own state. The supplier cannot deduplicate. */
 class SalvageAfterRestoreTest extends SalvageFixture {
-    private static final int SALE_COUNT_ABOVE_ONE_PAGE = 2_100;
 
     @Override
     long getDeduplicationWindowMs() {

@@ -30,6 +30,7 @@ abstract class SalvageFixture extends ChainFixture {
     static final List<NodeId> STORE_NODES = ApiClient.getStoreNodes(1);
     static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
     static final long UPLOAD_TIME_MS = 3_000;
+    static final int SALE_COUNT_ABOVE_ONE_PAGE = 2_100;
     private static final long UNAVAILABLE_QUANTITY = 1_000_000;
 
     final List<String> progressLines = new ArrayList<>();
