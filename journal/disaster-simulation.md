@@ -71,14 +71,15 @@ Positions cannot replace the fingerprints: a salvaged operation's position depen
 each page would be wrong too, because a page's command commits before its append, which may never happen. They cost 8 bytes each
 at every shard, so a shard keeps 250,000.
 
-## Open defects
+The watermarks and that bound have since been replaced by [merge records](merge-records.md).
 
-| Defect | Seeds |
-|---|---|
-| Two hubs can archive different branches at the same positions. After a restore from two different backups, the hub with the older one took the history of a rolled-back store. The hubs compare only positions, and the salvage reads only hub 1, so hub 1 lacked 9 operations that the others had. The audit fails, and a test covers the manual repair. A fix needs a fingerprint in each announcement, and a salvage of the losing archive. | 1 |
-| The same, by a join. Hubs 1 and 2 were restored from backups on either side of an earlier restore and salvage. Hub 1 kept its own prefix and fetched the rest, so it listed a count at its own position and at its salvaged one. Joined archives end alike, so the diagnosis now compares their operation counts too. An automatic repair was not built: it must choose the branch, salvage the other, and truncate the archive with its reversal index and checkpoints. | 30019 at 9cbb6b8; 41163 with the fixes above |
-| By reading: the two limits of a lost archive in `docs/recovery.md`. Booking a gap absorbs their differences. | 0 |
+## The last failing seeds
 
-One more of 300 disaster seeds failed just before the fingerprints of salvaged operations were added: a balance was 3 below its history, where lost
-operations explained 2. A store had been salvaged, the shard then lost two disks twice within 3 s, and the resync was killed after one store's merge. The next
-salvage appended 24 of that store's operations. It was not diagnosed.
+| Defect | Seeds | Fix |
+|---|---|---|
+| Two hubs archived different branches at the same positions, or one joined two and listed an operation twice. | 30019 at 9cbb6b8; 41163, 42392 | [The salvage repairs the archives](archive-forks.md). |
+| A balance was 3 below its history. A shard lost two disks twice within 3 s, so the second promoted disk had no archive. | 1555058 at 4aae7c7 | Already fixed, by the last row of the table above. |
+
+The killed resync in seed 1555058 looked like the cause, and was irrelevant. The store had been rolled back to position 4 of a generation
+that the shard had merged through 14. Its log therefore had neither of that rebuild's two events, and its three sales were appended without
+being subtracted. One of them had the 3 units. `saleOfAShorterLogCountsOnceAfterTheArchiveLosesIt` covers it.

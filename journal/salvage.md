@@ -21,6 +21,7 @@ A shard can have merged operations that were never archived, and it has only the
 those out, and then treats them like the rest. The fingerprint at the shard's cursor identifies a log of the same branch.
 For another branch, the shared prefix is decided by recorded time. A list of leadership ranges in each report, like
 PostgreSQL's timelines, would need no clock. It was not built, because time decides only when the fork lies inside the gap.
+[Merge records](merge-records.md) have since replaced the subtraction.
 
 ## Wrong guesses
 

@@ -65,7 +65,8 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
 
     /** Returns the position after which the recorded times are better evidence than the history. */
     private long findUncertainStart(ArchivedHistory history) throws IOException {
-        if (history.hasLostOperation(range.getLastOperation())) {
+        // The repair of a fork may also have moved that operation, but it loses nothing.
+        if (range.getIsHistoryChanged() && history.hasLostOperation(range.getLastOperation())) {
             return 0;
         }
         if (isEarlierBranch() || !continuesHistory()) {

@@ -55,6 +55,34 @@ class ArchiveForkTest extends SalvageFixture {
     }
 
     @Test
+    void earlierBranchIsNotTakenAsMergedAfterTheRepairHasMovedTheLastOperation() throws IOException {
+        List<StoppedLog> earlierLogs = recordAbandonedBranch(() -> sellItems(1, 1));
+        // The till's retry gets another position than the earlier branch gave it.
+        lastSequence = 100;
+        recordRefusal();
+        lastSequence = 0;
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(cluster.getNodeIds());
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        sellItems(1, 100);
+        simulator.runFor(SETTLE_TIME_MS);
+        List<NodeId> thirdHubNodes =
+                listHubNodes().stream().filter(node -> node.replica() == 3).toList();
+        Map<NodeId, SimulatedDisk> thirdHubBackups = createBackups(thirdHubNodes);
+        restoreBackups(cluster.getNodeIds(), backups);
+        reportFilter.heal();
+        sellItems(1, 10);
+        simulator.runFor(SETTLE_TIME_MS);
+        restoreBackups(thirdHubNodes, thirdHubBackups);
+        rebuildStore(List.of());
+
+        salvage.restartStores(List.of(1), earlierLogs);
+
+        assertRecovered(111);
+    }
+
+    @Test
     void returnThatTheRepairMovesIsNoExcessReturn() throws IOException {
         sellItems(1, 5);
         simulator.runFor(UPLOAD_TIME_MS);

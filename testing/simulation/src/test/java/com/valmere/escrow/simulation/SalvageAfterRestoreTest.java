@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
@@ -239,6 +241,26 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
+    void archivedChargeThatTheMergedBranchHadOnlyQueuedRunsOnce() throws IOException {
+        Request charge = createCharge(7);
+        SimulatedNetwork.Cut reportFilter = simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, _) -> !isStore(sender, 1) || channel != Channel.SESSION);
+        forkStore(() -> client.await(charge), () -> {
+            simulator.runFor(SETTLE_TIME_MS);
+            sellItems(1, 1);
+            client.await(charge);
+            sellItems(1, 10);
+            reportFilter.heal();
+        });
+
+        salvageStore();
+
+        assertRecovered(11);
+        assertThat(supplierRequestCount).isOne();
+    }
+
+    @Test
     void saleOfAnotherBranchIsSalvagedAfterTheHistoryAroundItIsPruned() throws IOException {
         sellItems(1, 100);
         simulator.runFor(UPLOAD_TIME_MS);
@@ -251,17 +273,6 @@ class SalvageAfterRestoreTest extends SalvageFixture {
 
         assertThat(listArchivedSequences()).containsExactly(2L);
         assertBalances(111);
-    }
-
-    /** Runs {@code branch} in a cut, rolls the store back to its start, and returns its logs. */
-    private List<StoppedLog> recordAbandonedBranch(Runnable branch) throws IOException {
-        SimulatedNetwork.Cut cut = cutStore();
-        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
-        branch.run();
-        List<StoppedLog> logs = copyLogs();
-        restoreBackups(STORE_NODES, backups);
-        cut.heal();
-        return logs;
     }
 
     private void pruneWholeHistory(long expectedOperationCount) {

@@ -179,4 +179,15 @@ abstract class SalvageFixture extends ChainFixture {
                 .isEqualTo(409);
         lastSequence--;
     }
+
+    /** Runs {@code branch} in a cut, rolls the store back to its start, and returns its logs. */
+    List<StoppedLog> recordAbandonedBranch(Runnable branch) throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        branch.run();
+        List<StoppedLog> logs = copyLogs();
+        restoreBackups(STORE_NODES, backups);
+        cut.heal();
+        return logs;
+    }
 }
