@@ -2,7 +2,6 @@ package com.valmere.escrow.protocol.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
@@ -74,16 +73,14 @@ public final class BlockDecoder {
 
     /** Returns whether {@code block} has a void that found no sale. It decompresses only the first column. */
     public static boolean hasUnmatchedVoid(Block block) throws IOException {
-        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
-            ColumnReader flags = new ColumnReader(
-                    Column.FLAGS.name(), block.getBody().newCodedInput(), decompressor, MAX_PLANES_SIZE_BYTES);
-            for (int i = 0; i < Math.min(flags.getLength(), BlockEncoder.MAX_OPERATION_COUNT); i++) {
-                if ((flags.read() & (Flags.TYPE_MASK | Flags.HAS_ORIGINAL)) == Flags.VOID) {
-                    return true;
-                }
+        ColumnReader flags =
+                new ColumnReader(Column.FLAGS.name(), block.getBody().newCodedInput(), MAX_PLANES_SIZE_BYTES);
+        for (int i = 0; i < Math.min(flags.getLength(), BlockEncoder.MAX_OPERATION_COUNT); i++) {
+            if ((flags.read() & (Flags.TYPE_MASK | Flags.HAS_ORIGINAL)) == Flags.VOID) {
+                return true;
             }
-            return false;
         }
+        return false;
     }
 
     /** Returns the next operation, or null after the last. */
@@ -107,9 +104,9 @@ public final class BlockDecoder {
     private void readColumns(Block block) throws MalformedBlockException {
         CodedInputStream input = CodedInputStream.newInstance(block.getBody().toByteArray());
         long remainingBytes = MAX_PLANES_SIZE_BYTES;
-        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
+        try {
             for (Column column : Column.values()) {
-                ColumnReader reader = new ColumnReader(column.name(), input, decompressor, remainingBytes);
+                ColumnReader reader = new ColumnReader(column.name(), input, remainingBytes);
                 remainingBytes -= reader.getSizeBytes();
                 columns.put(column, reader);
             }

@@ -2,7 +2,6 @@ package com.valmere.escrow.protocol.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.FormatVersion;
@@ -136,10 +135,10 @@ public final class BlockEncoder {
         items.writeTo(getWriter(Column.ITEM_DICTIONARY), getWriter(Column.ITEM));
         accounts.writeTo(getWriter(Column.ACCOUNT_DICTIONARY), getWriter(Column.ACCOUNT));
         ByteString.Output body = ByteString.newOutput();
-        try (ZstdCompressCtx compressor = ColumnWriter.createCompressor()) {
+        try {
             CodedOutputStream output = CodedOutputStream.newInstance(body);
             for (ColumnWriter column : columns.values()) {
-                column.writeTo(output, compressor);
+                column.writeTo(output);
             }
             output.flush();
         } catch (IOException e) {

@@ -1,7 +1,5 @@
 package com.valmere.escrow.protocol.block;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -17,9 +15,9 @@ public final class ColumnCodec {
             writer.add(value);
         }
         ByteString.Output bytes = ByteString.newOutput();
-        try (ZstdCompressCtx compressor = ColumnWriter.createCompressor()) {
+        try {
             CodedOutputStream output = CodedOutputStream.newInstance(bytes);
-            writer.writeTo(output, compressor);
+            writer.writeTo(output);
             output.flush();
         } catch (IOException e) {
             throw new UncheckedIOException("writing to memory failed", e);
@@ -29,14 +27,11 @@ public final class ColumnCodec {
 
     /** Throws if {@code bytes} is malformed, or has more than {@code maxLength} values. */
     public static long[] decodeColumn(ByteString bytes, int maxLength) throws IOException {
-        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
-            ColumnReader reader =
-                    new ColumnReader("the column", bytes.newCodedInput(), decompressor, (long) maxLength * Long.BYTES);
-            if (reader.getLength() > maxLength) {
-                throw new MalformedBlockException(
-                        "the column has " + reader.getLength() + " values, expected at most " + maxLength);
-            }
-            return reader.readAll();
+        ColumnReader reader = new ColumnReader("the column", bytes.newCodedInput(), (long) maxLength * Long.BYTES);
+        if (reader.getLength() > maxLength) {
+            throw new MalformedBlockException(
+                    "the column has " + reader.getLength() + " values, expected at most " + maxLength);
         }
+        return reader.readAll();
     }
 }

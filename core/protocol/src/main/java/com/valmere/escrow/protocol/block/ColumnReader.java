@@ -1,6 +1,5 @@
 package com.valmere.escrow.protocol.block;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -13,8 +12,7 @@ final class ColumnReader {
     private int index;
 
     /** Allocates at most {@code maxSizeBytes}, whatever the input says. */
-    ColumnReader(String name, CodedInputStream input, ZstdDecompressCtx decompressor, long maxSizeBytes)
-            throws IOException {
+    ColumnReader(String name, CodedInputStream input, long maxSizeBytes) throws IOException {
         this.name = name;
         length = input.readUInt32();
         int planeCount = input.readUInt32();
@@ -25,7 +23,7 @@ final class ColumnReader {
         for (int plane = 0; plane < planeCount; plane++) {
             byte[] stored = input.readByteArray();
             try {
-                planes[plane] = stored.length < length ? decompressor.decompress(stored, length) : stored;
+                planes[plane] = stored.length < length ? ZstdCodec.decompressPlane(stored, length) : stored;
             } catch (ZstdException e) {
                 throw new MalformedBlockException(name + " has an invalid zstd frame", e);
             }

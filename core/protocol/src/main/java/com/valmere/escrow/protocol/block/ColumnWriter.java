@@ -1,6 +1,5 @@
 package com.valmere.escrow.protocol.block;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,11 +16,6 @@ final class ColumnWriter {
     private int planeCount;
     private int capacity = 64;
     private int length;
-
-    /** The planes have no long repeats. Short matches cost more than the Huffman codes that they replace. */
-    static ZstdCompressCtx createCompressor() {
-        return new ZstdCompressCtx().setLevel(1).setMinMatch(7).setHashLog(6);
-    }
 
     int getLength() {
         return length;
@@ -49,12 +43,12 @@ final class ColumnWriter {
     }
 
     /** Writes the length, the plane count, and each plane. A plane shorter than the length is a zstd frame. */
-    void writeTo(CodedOutputStream output, ZstdCompressCtx compressor) throws IOException {
+    void writeTo(CodedOutputStream output) throws IOException {
         output.writeUInt32NoTag(length);
         output.writeUInt32NoTag(planeCount);
         for (int plane = 0; plane < planeCount; plane++) {
             byte[] raw = Arrays.copyOf(planes[plane], length);
-            byte[] compressed = length < MIN_COMPRESSED_LENGTH ? raw : compressor.compress(raw);
+            byte[] compressed = length < MIN_COMPRESSED_LENGTH ? raw : ZstdCodec.compressPlane(raw);
             output.writeByteArrayNoTag(compressed.length < length ? compressed : raw);
         }
     }
