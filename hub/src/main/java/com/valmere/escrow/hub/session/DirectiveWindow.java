@@ -23,6 +23,7 @@ final class DirectiveWindow {
     private int unappliedSizeBytes;
     private long epoch = -1;
     private long appliedDirective;
+    private long reportedDirective;
     private long sentDirective;
     private long sentMarker;
     private long markerSendTimeMs;
@@ -42,6 +43,7 @@ final class DirectiveWindow {
     void update(SessionView session, long nowMs) {
         if (session.getEpoch() != epoch) {
             epoch = session.getEpoch();
+            reportedDirective = 0;
             appliedDirective = session.getAppliedDirective();
             rewind(nowMs);
             restartTimers(nowMs);
@@ -82,6 +84,16 @@ final class DirectiveWindow {
         }
         if (bulkMarker <= sentMarker) {
             deliveredMarker = Math.max(deliveredMarker, bulkMarker);
+        }
+    }
+
+    /** Records an acknowledgement on its arrival. The time that it then waits for its commit is not caused by the store. */
+    void recordAcknowledgement(long reportEpoch, long directive, long nowMs) {
+        if (reportEpoch == epoch
+                && directive > Math.max(reportedDirective, appliedDirective)
+                && directive <= sentDirective) {
+            reportedDirective = directive;
+            restartTimers(nowMs);
         }
     }
 

@@ -70,6 +70,7 @@ final class StoreLink {
         }
         if (!report.getIsPartial()) {
             window.recordDelivery(report.getBulkMarker(), nowMs);
+            window.recordAcknowledgement(report.getEpoch(), report.getAppliedDirective(), nowMs);
         }
         routeEpoch = report.getEpoch();
         lastReportAtMs = nowMs;

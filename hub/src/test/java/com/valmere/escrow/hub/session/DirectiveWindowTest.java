@@ -35,6 +35,16 @@ class DirectiveWindowTest {
     }
 
     @Test
+    void endsAStallOnceWhenAnAcknowledgementArrivesThatIsNotYetCommitted() {
+        window.recordSend(2, 100, 0, 3_000);
+        window.recordAcknowledgement(1, 2, 4_000);
+        window.recordAcknowledgement(1, 2, 4_050);
+        window.recordAcknowledgement(1, 3, 4_050);
+
+        assertThat(window.getStallMs(4_100)).isEqualTo(100);
+    }
+
+    @Test
     void endsAStallInANewEpoch() {
         window.recordSend(2, 100, 0, 3_000);
 

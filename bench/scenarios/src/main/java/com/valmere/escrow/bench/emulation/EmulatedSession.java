@@ -15,15 +15,19 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An emulated store's end of one session. Like a real store, it holds a lease, has several reports in flight, and stages
  * a backlog before it begins a new epoch. Confined to the store's event loop.
  */
 final class EmulatedSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EmulatedSession.class);
     private static final long NOT_STAGING = -1;
     private static final int MAX_UNSTAGED_EVENT_COUNT = ReportSettings.DEFAULT.maxUnstagedEventCount();
 
@@ -227,7 +231,17 @@ final class EmulatedSession {
     }
 
     private void loseLease() {
-        (isConnected() ? observations.lostLeaseCount() : observations.lostRecoveryCount()).increment();
+        LongAdder lossCount = isConnected() ? observations.lostLeaseCount() : observations.lostRecoveryCount();
+        lossCount.increment();
+        // Thousands of lines would stall the driver.
+        if (Long.bitCount(lossCount.sum()) == 1) {
+            LOGGER.warn(
+                    "{} lost its lease with shard {} at an age of {} ms; loss {} of this phase",
+                    context.id(),
+                    shard,
+                    getTimeMs() - renewalTimeMs,
+                    lossCount);
+        }
         enterPartitionedMode();
     }
 

@@ -80,7 +80,7 @@ final class HubRun {
         stores.startSelling(hub);
         progress.accept(
                 "Selling %.0f baskets a second.".formatted(traffic.stores().getSalesPerSecond()));
-        chain.sleep(scenario.warmup());
+        measurePhase("warmup_", () -> chain.sleep(scenario.warmup()));
         measurePhase("", () -> chain.sleep(scenario.duration()));
         if (newCatalog != null) {
             importWhileSelling(newCatalog);
