@@ -220,7 +220,10 @@ public final class Salvage {
                 .toList();
     }
 
-    /** Returns the ids of the logs. A merge must have closed the history. The second one adds the salvaged operations. */
+    /**
+     * Returns the ids of the logs. A merge must have closed the history. A second merge then adds the salvaged
+     * operations.
+     */
     private List<String> salvageLogs(int store, List<NamedLog> logs) {
         SalvageStatus status = client.getStatus(store);
         List<String> logIds = new ArrayList<>();

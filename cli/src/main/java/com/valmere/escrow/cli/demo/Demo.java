@@ -115,7 +115,7 @@ public final class Demo {
     private void allocateStock() {
         narrator.beginStep(
                 "Stock " + STOCK + " espresso machines",
-                "These lie in no store yet, so the hubs split them into slices.");
+                "These are in no store yet, so the hubs split them into slices.");
         hubs.putItem(SKU, Map.of("name", "Espresso machine"));
         hubs.adjustItem(SKU, Map.of("quantity", STOCK, "reason", "launch", "allocation", "even"), "launch");
         hubs.waitForPropagation();

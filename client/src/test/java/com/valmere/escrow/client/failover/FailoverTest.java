@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest {
-    private static final int NODE_COUNT = 3;
+    private static final int REPLICA_COUNT = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     private static final RetryPolicy SEQUENTIAL = RetryPolicy.ofSequential(Duration.ofMillis(10), TIMEOUT);
     private static final RetryPolicy HEDGED = new RetryPolicy(
@@ -109,12 +109,12 @@ class FailoverTest {
         };
 
         assertThatIllegalStateException()
-                .isThrownBy(() -> Failover.runRequest(SEQUENTIAL, NODE_COUNT, 0, request))
+                .isThrownBy(() -> Failover.runRequest(SEQUENTIAL, REPLICA_COUNT, 0, request))
                 .withMessage(Thread.currentThread().getName());
     }
 
     private CompletableFuture<Boolean> startRequest(RetryPolicy policy) {
-        return Failover.startRequest(scheduler, policy, NODE_COUNT, 1, new ScriptedRequest());
+        return Failover.startRequest(scheduler, policy, REPLICA_COUNT, 1, new ScriptedRequest());
     }
 
     private void respondAndAdvance(int attemptIndex, Decision decision, long timeMs) {

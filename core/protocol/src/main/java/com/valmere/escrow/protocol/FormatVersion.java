@@ -20,7 +20,7 @@ public final class FormatVersion {
      * @param stateVersion the highest version that the state machine has applied
      * @param groupVersion the highest version that all three nodes can apply
      */
-    public static int choose(int stateVersion, int groupVersion) {
+    public static int selectVersion(int stateVersion, int groupVersion) {
         return stateVersion == NONE ? CURRENT : Math.max(stateVersion, groupVersion);
     }
 }

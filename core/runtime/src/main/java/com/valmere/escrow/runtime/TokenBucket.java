@@ -31,7 +31,7 @@ public final class TokenBucket {
         return availableBytes <= 0;
     }
 
-    /** Returns the time from the last refill until one that ends {@link #isEmpty}. */
+    /** Returns the time from the last refill until another would make {@link #isEmpty} false. */
     public long getRefillDelayMs() {
         return Math.ceilDiv(1 - availableBytes, bytesPerMs);
     }

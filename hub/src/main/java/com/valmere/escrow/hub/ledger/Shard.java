@@ -23,6 +23,7 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
+import com.valmere.escrow.hub.ledger.records.ExternalActions;
 import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
@@ -91,7 +92,9 @@ final class Shard {
     Shard(int shard, int shardCount, RecordFile recordFile) {
         table = new EscrowTable(shard, shardCount);
         watchedKeys = new WatchedKeys(table);
-        records = new Records(recordFile, new RecordIds(shard, shardCount), sessions, restores, clock, settings);
+        RecordIds recordIds = new RecordIds(shard, shardCount);
+        ExternalActions actions = new ExternalActions(recordFile, recordIds, sessions, restores, clock, settings);
+        records = new Records(recordFile, recordIds, actions, clock, settings);
         RationingPolicy rationing = new RationingPolicy(sessions, sellOutDetector, clock);
         AllocationPolicy policy = new AllocationPolicy(sessions, rationing, settings, clock);
         Recalls recalls = new Recalls(policy, clock, workCounts);

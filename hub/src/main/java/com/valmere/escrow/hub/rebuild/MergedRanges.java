@@ -32,7 +32,10 @@ final class MergedRanges {
                 && !isRecordedAfter(range, recorded.recordedAtMs());
     }
 
-    /** A later branch shares a prefix with the shard's, and records the rest only after that one has ended. */
+    /**
+     * A later branch shares a prefix with the shard's branch. Its other events were recorded after that branch had
+     * ended.
+     */
     static boolean isRecordedAfter(MergedRange range, long recordedAtMs) {
         return recordedAtMs > range.getLastEvent().getRecordedAtMs();
     }
@@ -41,7 +44,9 @@ final class MergedRanges {
         return range.getLastEvent().getRecordedAtMs() != 0;
     }
 
-    /** Returns the assumption that the shard has merged {@code fingerprints} in the gap of {@code range}. */
+    /**
+     * Returns a record of the assumption that the shard has merged {@code fingerprints} in the gap of {@code range}.
+     */
     static MergeRecord createGapRecord(MergedRange range, List<Long> fingerprints) {
         return MergeRecord.newBuilder()
                 .setAssumedUnpositioned(MergedOperations.newBuilder()
@@ -51,7 +56,10 @@ final class MergedRanges {
                 .build();
     }
 
-    /** Returns the assumption that the shard has merged those requests in doubt that have the time of its gap or of its last event. */
+    /**
+     * Returns a record of the assumption that the shard has merged those requests in doubt that have the time of its
+     * gap or of its last event.
+     */
     static Optional<MergeRecord> assumeMergedByTime(MergedRange range, List<RecordedOperation> requests) {
         List<Long> fingerprints = requests.stream()
                 .filter(recorded -> isRecordedInGap(range, recorded)

@@ -74,7 +74,9 @@ final class PageComparison {
         return supersededOperations;
     }
 
-    /** Returns the history's operations at the page's positions. The page's own stand for the pruned ones. */
+    /**
+     * Returns the history's operations at the page's positions. Where those are pruned, it substitutes the page's own.
+     */
     List<RecordedOperation> getArchivedInRange() {
         return archivedInRange;
     }

@@ -189,7 +189,7 @@ record PageSalvager(
                 .toList();
     }
 
-    /** Skips the pages that the history already has, so that an intact log costs one. */
+    /** Skips the pages that the history already has, so that only one page of an intact log is transferred. */
     private static long findCompletePosition(DecodedPage page, List<PageEvidence> allEvidence, ArchivedHistory history)
             throws IOException {
         long position = page.header().getLastPosition();

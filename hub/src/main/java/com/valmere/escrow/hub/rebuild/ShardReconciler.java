@@ -99,7 +99,7 @@ final class ShardReconciler {
                 : reportedRange.getLastPosition();
     }
 
-    /** Takes each operation after {@link #findReconciledPosition}, in order. */
+    /** Must be called for each operation after {@link #findReconciledPosition}, in order. */
     void reconcileOperation(RecordedOperation recorded) {
         long position = recorded.position();
         long fingerprint = OperationFingerprints.computeFingerprint(recorded);

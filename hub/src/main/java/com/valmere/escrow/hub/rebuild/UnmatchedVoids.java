@@ -58,7 +58,7 @@ final class UnmatchedVoids {
     }
 
     private static Set<Identity> findVoidedIdentities(ArchiveStorage storage, List<Extent> extents) throws IOException {
-        // Not the highest time, which one operation with a wrong clock would determine for ever.
+        // Not the highest time, which one operation with a wrong clock would determine forever.
         long lastTimeMs = storage.readHeaders(extents).stream()
                 .mapToLong(BlockHeader::getLastTimeMs)
                 .filter(timeMs -> timeMs != 0)

@@ -91,7 +91,7 @@ public final class CommandSubmitter {
 
     /** Returns the version of the next command. */
     public int getFormatVersion() {
-        return FormatVersion.choose(ledger.getFormatVersion(), replica.getGroupFormatVersion());
+        return FormatVersion.selectVersion(ledger.getFormatVersion(), replica.getGroupFormatVersion());
     }
 
     private BulkQueue selectQueue(LedgerCommand command) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class DirectiveFeed {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectiveFeed.class);
 
-    /** More than this is bulk work, which takes turns with that of the other shards. */
+    /** A larger size is bulk work, which is served round-robin with that of the other shards. */
     private static final int MAX_SMALL_SIZE_BYTES = 2 << 10;
 
     /** About 1,500 keys, which delay a sale by less than a millisecond. */

@@ -57,6 +57,6 @@ final class VersionSelector {
                 return FormatVersion.V1;
             }
         }
-        return FormatVersion.choose(stateVersion, replica.getGroupFormatVersion());
+        return FormatVersion.selectVersion(stateVersion, replica.getGroupFormatVersion());
     }
 }

@@ -124,7 +124,7 @@ public final class PreservedLogs {
                                 .schedule(failure == null ? CACHE_TIMEOUT_MS : 0, () -> logByName.remove(name))));
     }
 
-    /** Replays nothing, because a node that sells has no memory to spare for a second state. */
+    /** Replays nothing, because a node that sells has no free memory for a second state. */
     CompletableFuture<Remainder> readRemainder(Description log) {
         return runTask(() -> {
             if (log.cause() == Cause.TRUNCATION) {

@@ -45,7 +45,7 @@ final class Directives {
         return new Result.Applied(decidedIntents);
     }
 
-    /** A directive that unblocks one of these items for good has a higher number, and so is applied later. */
+    /** A directive that unblocks one of these items permanently has a higher number, and so is applied later. */
     private void applyPendingBlock(int shard, Session session, Directive block) {
         if (block.getNumber() > session.getAppliedDirective()) {
             block.getBlock().getKeysList().stream()

@@ -55,8 +55,8 @@ public final class CommitFloor {
     private CommitFloor() {}
 
     /** Returns the open-loop latencies of Poisson arrivals, as those of sales. */
-    public static Measurements measure(Path workDirectory, double commitsPerSecond, Duration duration, long seed)
-            throws IOException {
+    public static Measurements measureLatencies(
+            Path workDirectory, double commitsPerSecond, Duration duration, long seed) throws IOException {
         try (ScratchDirectory directory = ScratchDirectory.createIn(workDirectory);
                 ExecutorService threads = Executors.newCachedThreadPool();
                 Link client = Link.open();

@@ -48,7 +48,7 @@ public final class ChainImport {
         importProductsAndAccounts(chain, products, members, members::getAccount);
     }
 
-    /** The same, with other account numbers. */
+    /** Like the other overload, with other account numbers. */
     static void importProductsAndAccounts(
             Chain chain, List<Product> products, Members members, IntFunction<String> accountAtIndex) {
         HubApi hub = new HubApi(chain, 1);

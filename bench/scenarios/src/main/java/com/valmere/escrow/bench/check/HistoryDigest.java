@@ -66,7 +66,8 @@ public record HistoryDigest(long operationCount, long hashSum, long firstPositio
     }
 
     private static HistoryDigest ofOperation(String till, long sequence, long position, long content) {
-        return new HistoryDigest(1, mix(mix(till.hashCode(), sequence, position), content, 0), position, position);
+        return new HistoryDigest(
+                1, combineHashes(combineHashes(till.hashCode(), sequence, position), content, 0), position, position);
     }
 
     private static long hashLines(List<Line> lines, List<Product> products) {
@@ -78,14 +79,14 @@ public record HistoryDigest(long operationCount, long hashSum, long firstPositio
     }
 
     private static long hashLine(String sku, long quantity, long unitPrice) {
-        return mix(sku.hashCode(), quantity, unitPrice);
+        return combineHashes(sku.hashCode(), quantity, unitPrice);
     }
 
     private static long hashPoints(long accountKey, long credit, long debit) {
-        return accountKey == Operation.NO_ACCOUNT ? 0 : mix(accountKey, credit, debit);
+        return accountKey == Operation.NO_ACCOUNT ? 0 : combineHashes(accountKey, credit, debit);
     }
 
-    private static long mix(long first, long second, long third) {
+    private static long combineHashes(long first, long second, long third) {
         return HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(first) + second) + third);
     }
 }

@@ -1,2 +1,2 @@
-/** Compares what tills were told with what the hubs recorded. */
+/** Compares the tills' responses with what the hubs recorded. */
 package com.valmere.escrow.bench.check;

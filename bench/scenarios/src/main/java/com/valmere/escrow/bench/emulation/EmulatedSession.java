@@ -190,7 +190,7 @@ final class EmulatedSession {
         }
     }
 
-    /** A borrow without an answer counts with the time until its timeout was noticed. */
+    /** Records an unanswered borrow with the time until its timeout was detected. */
     private void expireBorrows() {
         for (OpenBorrow borrow : List.copyOf(openBorrowByKey.values())) {
             if (getTimeMs() - borrow.startTimeMs() >= context.timeouts().borrowTimeoutMs()) {

@@ -69,7 +69,9 @@ public final class CheckedRun {
         return loads.getLast();
     }
 
-    /** Has the check of the histories expect {@code operations} too. They must concern none of the traffic's products. */
+    /**
+     * Makes the check of the histories expect {@code operations} too. They must concern none of the traffic's products.
+     */
     void expectInHistories(Acknowledgements operations) {
         LoadResult result = new LoadResult(traffic.getProducts().size());
         result.acknowledgements().digestsByStore().putAll(operations.digestsByStore());

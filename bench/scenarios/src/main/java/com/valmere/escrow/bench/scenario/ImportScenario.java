@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Measures the tills' waits in a calm phase, and then during imports and a night's deliveries. */
+/** Measures the tills' waits without other load, and then during imports and a night's deliveries. */
 public final class ImportScenario {
     /** No phase's duration is known in advance, so the stores sell in consecutive loads of this length. */
     private static final Duration LOAD_DURATION = Duration.ofSeconds(20);

@@ -68,7 +68,7 @@ public record StoreScenario(
         figures.putCount("checked_operations", total.acknowledgements().countOperations());
 
         progress.accept("Measuring the floor: two round trips and an fsync on two of three files.");
-        Measurements floor = CommitFloor.measure(workDirectory, salesPerSecond, duration, settings.seed());
+        Measurements floor = CommitFloor.measureLatencies(workDirectory, salesPerSecond, duration, settings.seed());
         figures.putDecimal("floor_p50_ms", floor.getPercentileMs(Latency.SALE, 50));
         figures.putDecimal("floor_p99_ms", floor.getPercentileMs(Latency.SALE, 99));
         figures.putDecimal(

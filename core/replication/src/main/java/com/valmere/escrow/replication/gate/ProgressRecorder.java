@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps two lower bounds on the disk recent, without adding an fsync to a commit: the record number, by which {@link
- * DiskTrust} detects an old copy, and the commit index, by which {@link ForkDetector} tells an acknowledged entry from
- * an abandoned one. Confined to the event loop.
+ * DiskTrust} detects an old copy, and the commit index, by which {@link ForkDetector} distinguishes an acknowledged
+ * entry from an abandoned one. Confined to the event loop.
  */
 final class ProgressRecorder {
     /** Each record holds the commit index, so only the last commit before a pause needs a record of its own. */

@@ -8,9 +8,9 @@ import com.valmere.escrow.runtime.NodeContext;
 import java.util.function.BooleanSupplier;
 
 /**
- * Postpones the followers' leader timeout while the leader's event loop computes, because a successor would inherit that
- * work. A loop that waits for a disk uses no CPU time, and a paused process sends nothing, so those leaders are replaced as
- * soon as ever. Confined to another event loop than the replica's.
+ * Postpones the followers' leader timeout while the leader's event loop computes, because a successor would inherit
+ * that work. A loop that waits for a disk uses no CPU time, and a paused process sends nothing, so those leaders are
+ * replaced after the usual timeout. Confined to another event loop than the replica's.
  */
 final class BusyLeaderNotifier {
     /** Leaves time for an election within a store's lease, should the computation never end. */

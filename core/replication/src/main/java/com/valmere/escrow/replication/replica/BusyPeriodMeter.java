@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds the longest period in which a node's own work occupied its event loops for at least half of the time. A message may
- * wait that long without any fault. Confined to the main loop.
+ * Finds the longest period in which a node's own work occupied its event loops for at least half of the time. A message
+ * may wait that long without any fault. Confined to the main loop.
  *
- * <p>That work is either loop's CPU time, or a stall while the process uses CPU time: its collector or its compiler then has
- * the cores. A process that is paused, or starved by other processes, uses none.
+ * <p>That work is either loop's CPU time, or a stall while the process uses CPU time: its collector or its compiler
+ * then occupies the cores. A process that is paused, or starved by other processes, uses none.
  */
 final class BusyPeriodMeter {
     private static final long SAMPLE_INTERVAL_MS = 10;

@@ -108,7 +108,10 @@ final class SlowLeaderDetector {
         submittedBytes += sizeBytes;
     }
 
-    /** A new leader runs cold code, and gets all that its predecessor left unanswered. So would its successor. */
+    /**
+     * Starts the warm-up: a new leader runs uncompiled code and receives its predecessor's unanswered requests, as any
+     * successor would.
+     */
     void handleTakeover() {
         warmUpEndTimeMs = context.loop().getMonotonicTimeMs() + WARM_UP_FACTOR * settings.maxLeaderTimeoutMs();
     }

@@ -1,2 +1,2 @@
-/** Connections between nodes, with a separate lane for bulk data. */
+/** Connections between nodes, with a separate queue for bulk data. */
 package com.valmere.escrow.transport.peer;

@@ -23,7 +23,7 @@ public final class ArchivedIdentities {
                         .forEachRemaining(recorded ->
                                 identities.addIdentity(recorded.request().identity()));
             } catch (MalformedBlockException _) {
-                // Its checksums are valid, so no repair will replace it, and every retry would fail.
+                // The block's checksums are valid, so no repair will replace it, and every retry would fail.
                 identities.addHeader(header);
             }
         }

@@ -47,7 +47,10 @@ public record AllocationPolicy(Sessions sessions, RationingPolicy rationing, Set
         return escrow instanceof Item item && item.getUnassigned() > 0 ? getTarget(item, session, isRationed(item)) : 0;
     }
 
-    /** Takes an item with unassigned units, and the result of {@link #isRationed}, which costs more than the rest. */
+    /**
+     * Requires an item with unassigned units. The caller passes the result of {@link #isRationed}, which is expensive
+     * to compute.
+     */
     long getTarget(Item item, Session session, boolean isRationed) {
         if (isRationed) {
             return rationing.getTarget(item, session);

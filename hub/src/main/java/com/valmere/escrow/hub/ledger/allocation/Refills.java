@@ -39,7 +39,7 @@ public record Refills(
         }
     }
 
-    /** The same for a pass that only has to include {@code session}. */
+    /** Like {@link #requestPassIfPlanned}, for a pass that only has to include {@code session}. */
     public void requestGroupPassIfPlanned(Item item, Session session) {
         if (isPlanned(item)) {
             rebalancer.requestGroupPass(item, session);

@@ -70,8 +70,8 @@ final class SlicePlan {
     }
 
     /**
-     * Returns whether a carrier with these quantities is low by the levels of the item's last full pass. That needs no look at
-     * any other store.
+     * Returns whether a carrier with these quantities is low by the levels of the item's last full pass. It reads no
+     * other store.
      */
     static boolean isBelowLevels(Item item, long ownGoods, long held, long exclusive) {
         long slice = Math.clamp(item.getSliceLevel(), ownGoods, getMaxSlice(ownGoods, item.getLineQuantity()));
@@ -144,16 +144,17 @@ final class SlicePlan {
 
     /** Returns the level of the margins. */
     private long planSlices(long totalBudget) {
-        long budget =
-                WaterFill.raise(slices, ownGoods, currentSlices, totalBudget).remainingBudget();
-        budget = WaterFill.raise(slices, entitlements, currentSlices, budget).remainingBudget();
+        long budget = WaterFill.raiseValues(slices, ownGoods, currentSlices, totalBudget)
+                .remainingBudget();
+        budget = WaterFill.raiseValues(slices, entitlements, currentSlices, budget)
+                .remainingBudget();
         // Unlocated stock has no margin: its part of the limit stays free for reclaim.
         long reclaimReserve = (long) Math.ceil((double) budget * item.getUnassigned() / Math.max(1, item.getBalance()));
         long[] caps = new long[stores.size()];
         for (int i = 0; i < caps.length; i++) {
             caps[i] = getMaxSlice(entitlements[i], lineQuantities[i]);
         }
-        return WaterFill.raise(slices, caps, currentSlices, budget - reclaimReserve)
+        return WaterFill.raiseValues(slices, caps, currentSlices, budget - reclaimReserve)
                 .level();
     }
 
@@ -164,7 +165,7 @@ final class SlicePlan {
         for (int i = 0; i < caps.length; i++) {
             caps[i] = Math.min(slices[i], getMaxExclusive(entitlements[i], lineQuantities[i]));
         }
-        return WaterFill.raise(exclusiveParts, caps, currentExclusiveParts, budget)
+        return WaterFill.raiseValues(exclusiveParts, caps, currentExclusiveParts, budget)
                 .level();
     }
 

@@ -10,10 +10,11 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
  */
 record WaterFill(long level, long remainingBudget) {
     /**
-     * Raises {@code values} towards {@code caps} by at most {@code budget} in all. Units that do not suffice for a whole level
-     * go first to the indexes whose {@code current} value has them, so that they do not move.
+     * Raises {@code values} towards {@code caps} by at most {@code budget} in all. A remainder that cannot raise all
+     * values goes first to the indexes whose {@code current} value already includes it, so that no unit is moved
+     * needlessly.
      */
-    static WaterFill raise(long[] values, long[] caps, long[] current, long budget) {
+    static WaterFill raiseValues(long[] values, long[] caps, long[] current, long budget) {
         if (budget <= 0) {
             return new WaterFill(0, budget);
         }

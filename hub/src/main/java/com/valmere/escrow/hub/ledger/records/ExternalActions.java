@@ -35,7 +35,7 @@ public final class ExternalActions {
     private final RecordTable<Tick> knownCharges;
     private final OpenActions openActions;
 
-    ExternalActions(
+    public ExternalActions(
             RecordFile file,
             RecordIds ids,
             Sessions sessions,

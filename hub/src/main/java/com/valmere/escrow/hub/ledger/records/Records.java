@@ -2,8 +2,6 @@ package com.valmere.escrow.hub.ledger.records;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Settings;
-import com.valmere.escrow.hub.ledger.session.Restores;
-import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.recordfile.RecordList;
 import com.valmere.escrow.hub.wire.Compensation;
@@ -24,21 +22,15 @@ public final class Records {
     private final LedgerClock clock;
     private final Settings settings;
 
-    public Records(
-            RecordFile file,
-            RecordIds ids,
-            Sessions sessions,
-            Restores restores,
-            LedgerClock clock,
-            Settings settings) {
+    public Records(RecordFile file, RecordIds ids, ExternalActions actions, LedgerClock clock, Settings settings) {
         this.file = file;
         this.ids = ids;
+        this.actions = actions;
         this.clock = clock;
         this.settings = settings;
         compensations = new RecordList<>(file, "compensations", Compensation.parser());
         feedEntries = new RecordList<>(file, "feed", FeedEntry.parser());
         discrepancies = new RecordList<>(file, "discrepancies", LedgerDiscrepancy.parser());
-        actions = new ExternalActions(file, ids, sessions, restores, clock, settings);
     }
 
     public void addCompensation(Compensation.Builder builder) {

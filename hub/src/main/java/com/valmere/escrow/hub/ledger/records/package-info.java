@@ -1,2 +1,2 @@
-/** What the ledger keeps for ever: compensations, feed entries and external actions. */
+/** The ledger's permanent records: compensations, feed entries and external actions. */
 package com.valmere.escrow.hub.ledger.records;

@@ -180,7 +180,7 @@ public final class Sessions {
         priority = value;
     }
 
-    /** Has the store acknowledge its pending directives at once, the routine ones too. */
+    /** Makes the store acknowledge its pending directives at once, the routine ones too. */
     public void requestAcknowledgement(Session session) {
         session.getDirectives().awaitAll();
         notifyStore(session.getStore());

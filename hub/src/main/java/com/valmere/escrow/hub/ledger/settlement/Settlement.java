@@ -90,7 +90,7 @@ public final class Settlement {
         if (claims.isEmpty() && escrow.getDebt() == 0) {
             return;
         }
-        // With a pool, no claim has to wait for any holder.
+        // Unless the pool is negative, no claim has to wait for any holder.
         List<Session> liveHolders =
                 escrow.mayHaveStandby() && escrow.getPool() >= 0 ? List.of() : getLiveHolders(escrow);
         BitSet liveHolderStores = toStoreSet(liveHolders);

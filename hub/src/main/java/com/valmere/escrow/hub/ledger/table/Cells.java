@@ -62,7 +62,7 @@ record Cells(PagedRows rows) {
         }
     }
 
-    /** Takes a {@code minValue} of at most 0, because it does not skip free cells. */
+    /** Requires a {@code minValue} of at most 0, because it does not skip free cells. */
     long sumField(long table, int field, long minValue) {
         long total = 0;
         for (int slot = 0; slot < getCapacity(table); slot++) {

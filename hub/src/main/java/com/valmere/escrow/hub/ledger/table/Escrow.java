@@ -226,7 +226,7 @@ public sealed class Escrow permits Item {
         return cells.getStore(Cells.getCell(get(CELL_TABLE), slot));
     }
 
-    /** Takes a store that has a cell. */
+    /** Requires a store that has a cell. */
     public int getSlotOf(Holder holder) {
         return cells.find(get(CELL_TABLE), holder.getStore()) - Cells.getFirstCell(get(CELL_TABLE));
     }
