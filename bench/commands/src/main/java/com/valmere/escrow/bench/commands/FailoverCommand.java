@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,7 +59,7 @@ final class FailoverCommand extends ScenarioCommand {
             paramLabel = "SECONDS",
             defaultValue = "20",
             converter = OptionTypes.Seconds.class,
-            description = "How long to sell after each repair. Default: ${DEFAULT-VALUE}.")
+            description = "The time between two faults. Default: ${DEFAULT-VALUE}.")
     private Duration recoveryTime;
 
     @Option(
@@ -67,6 +68,14 @@ final class FailoverCommand extends ScenarioCommand {
             split = ",",
             description = "Any of: ${COMPLETION-CANDIDATES}. Default: all that the chain supports.")
     private List<Fault> faults = new ArrayList<>();
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "UNIX_TIME",
+            converter = OptionTypes.UnixTime.class,
+            description =
+                    "For a chain on other machines: you inject the --faults yourself, in order, and the first at this time.")
+    private @Nullable Long startTimeNs;
 
     @Mixin
     private TrafficOptions traffic;
@@ -83,7 +92,8 @@ final class FailoverCommand extends ScenarioCommand {
                             roundCount,
                             warmup,
                             faultDuration,
-                            recoveryTime)
+                            recoveryTime,
+                            startTimeNs)
                     .run(chain, this::printProgress);
         }
     }

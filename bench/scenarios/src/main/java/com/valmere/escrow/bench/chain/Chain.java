@@ -14,6 +14,9 @@ public interface Chain extends AutoCloseable {
 
     int getShardCount();
 
+    /** Returns the home hub of {@code store}. */
+    int getRegion(int store);
+
     /** Returns at least one client. Load is spread over all of them. */
     List<ChainClient> getClients();
 

@@ -52,10 +52,7 @@ public final class ChainImport {
     static void importProductsAndAccounts(
             Chain chain, List<Product> products, Members members, IntFunction<String> accountAtIndex) {
         HubApi hub = new HubApi(chain, 1);
-        importRows(hub, "products", products.size(), index -> {
-            Product product = products.get(index);
-            return new ProductRow(product.sku(), product.sku(), product.isWeighed() ? "gram" : "each", product.stock());
-        });
+        importProducts(hub, products);
         importRows(hub, "accounts", members.accountCount(), index -> {
             int homeStore = members.getHomeStore(index);
             return new AccountRow(
@@ -64,6 +61,13 @@ public final class ChainImport {
                     homeStore == Members.NO_HOME_STORE ? null : homeStore);
         });
         hub.waitForPropagation();
+    }
+
+    public static void importProducts(HubApi hub, List<Product> products) {
+        importRows(hub, "products", products.size(), index -> {
+            Product product = products.get(index);
+            return new ProductRow(product.sku(), product.sku(), product.isWeighed() ? "gram" : "each", product.stock());
+        });
     }
 
     /** Imports the opening counts of {@code stores}, and returns when they hold their slices. */

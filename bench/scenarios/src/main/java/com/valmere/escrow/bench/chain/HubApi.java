@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -197,9 +198,14 @@ public final class HubApi {
         }
     }
 
-    /** Returns the sum of all stores' epochs, which rises with each lost lease. */
     public long countEpochs() {
+        return countEpochs(_ -> true);
+    }
+
+    /** Returns the sum of the selected stores' epochs, which rises with each lost lease. */
+    public long countEpochs(IntPredicate isSelected) {
         return readList("/v1/stores", "stores").stream()
+                .filter(store -> isSelected.test(store.required("store").intValue()))
                 .mapToLong(store -> store.required("epoch").longValue())
                 .sum();
     }

@@ -156,6 +156,7 @@ public final class ProcessChain implements Chain {
         return findLeader(NodeId.ofStore(store, 1));
     }
 
+    @Override
     public int getRegion(int store) {
         return deployment.getNode(NodeId.ofStore(store, 1)).region();
     }

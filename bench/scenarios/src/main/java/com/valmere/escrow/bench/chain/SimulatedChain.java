@@ -94,6 +94,11 @@ public final class SimulatedChain implements Chain, ChainClient {
     }
 
     @Override
+    public int getRegion(int store) {
+        return SimulatedCluster.getHomeHub(store);
+    }
+
+    @Override
     public List<ChainClient> getClients() {
         return List.of(this);
     }

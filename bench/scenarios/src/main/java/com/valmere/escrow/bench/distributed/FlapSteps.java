@@ -39,7 +39,13 @@ public record FlapSteps(DistributedRun run, List<Integer> flappingStores) {
                 Map.of("flapping", flapping, "control", control),
                 results.getWindow().measuredFromNs());
         files.readFile(FINAL_FILE, FlapState.class)
-                .putFigures(figures, initial, flapping, control, results.countFalseRefusals(isFlapping));
+                .putFigures(
+                        figures,
+                        initial,
+                        flapping,
+                        control,
+                        results.countFalseRefusals(isFlapping),
+                        results.countFalseRefusals(isFlapping.negate()));
         results.checkResults(figures, 0, TotalsChecksum.ZERO);
         return figures;
     }

@@ -2,9 +2,13 @@ package com.valmere.escrow.bench.failover;
 
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.localcluster.proxy.Cut;
+import com.valmere.escrow.localcluster.proxy.LinkEnd;
+import com.valmere.escrow.localcluster.proxy.LinkShape;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Injects the faults that signals and the link proxy of a local cluster can produce. */
@@ -12,13 +16,14 @@ record ProcessFaultInjector(Chain chain, LocalCluster cluster) implements FaultI
     @Override
     public boolean supportsFault(Fault fault) {
         return switch (fault.effect) {
-            case KILL, PAUSE, STALLS, CUT -> true;
-            case INBOUND_CUT, UPLINK_CUT, DELAY, PACKET_LOSS, DISK_HANG -> false;
+            case KILL, PAUSE, STALLS, CUT, SLOW_LINK -> true;
+            default -> false;
         };
     }
 
     @Override
     public void injectFault(Fault fault, List<NodeId> nodes, long endNs) throws IOException {
+        LinkEnd site = LinkEnd.ofSite(nodes.getFirst());
         switch (fault.effect) {
             case KILL -> {
                 cluster.killNodes(nodes);
@@ -34,9 +39,14 @@ record ProcessFaultInjector(Chain chain, LocalCluster cluster) implements FaultI
                 }
             }
             case CUT -> {
-                cluster.getLinks().cutHub(nodes.getFirst().replica());
+                cluster.getLinks().addCuts(List.of(Cut.ofEnd(site)));
                 chain.sleepUntil(endNs);
-                cluster.getLinks().healHub(nodes.getFirst().replica());
+                cluster.getLinks().healEnds(Set.of(site));
+            }
+            case SLOW_LINK -> {
+                cluster.getLinks().setShape(Set.of(site), new LinkShape(Fault.SLOW_LINK_ROUND_TRIP_MS, 0));
+                chain.sleepUntil(endNs);
+                cluster.getLinks().resetShapes(Set.of(site));
             }
             default -> throw new IllegalArgumentException("a local cluster does not support the fault " + fault);
         }

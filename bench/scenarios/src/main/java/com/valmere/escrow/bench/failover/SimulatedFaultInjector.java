@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 /** Injects every fault into a simulated chain. */
 record SimulatedFaultInjector(SimulatedChain chain) implements FaultInjector {
     private static final long SEND_DELAY_MS = 60;
+    private static final long SLOW_SYNC_TIME_MS = 100;
     private static final double LOSS_PROBABILITY = 0.03;
 
     /** Linux's minimum retransmission timeout. A lost packet delays its message, and those behind it. */
@@ -63,10 +64,19 @@ record SimulatedFaultInjector(SimulatedChain chain) implements FaultInjector {
                         RETRANSMIT_DELAY_MS,
                         (sender, recipient) -> nodes.contains(sender) != nodes.contains(recipient)
                                 && random.nextDouble() < LOSS_PROBABILITY);
+            case SLOW_LINK ->
+                delayMessages(
+                        Fault.SLOW_LINK_ROUND_TRIP_MS / 2,
+                        (sender, recipient) -> nodes.contains(sender) != nodes.contains(recipient));
+            case SLOW_DISK -> {
+                hosts.forEach(host -> host.setSyncTimeMs(SLOW_SYNC_TIME_MS));
+                yield () -> hosts.forEach(host -> host.setSyncTimeMs(1));
+            }
             case DISK_HANG -> {
                 hosts.forEach(host -> host.setSyncTimeMs(Duration.ofDays(1).toMillis()));
                 yield () -> nodes.forEach(chain::restartNode);
             }
+            case BULK_WORK -> throw new IllegalArgumentException("the fault " + fault + " affects no node or link");
         };
     }
 

@@ -116,42 +116,34 @@ public final class Restocking {
 
     private Acknowledgements submitToStores(
             List<Integer> stores, IntFunction<CompletableFuture<List<Operation>>> operationsOfStore) {
-        Acknowledgements acknowledgements = new Acknowledgements(0);
-        Errors errors = new Errors();
+        LoadResult result = new LoadResult(0);
+        Errors errors = result.errors();
         hub.runAll(
                 stores.size(),
                 CONCURRENT_STORE_COUNT,
                 index -> operationsOfStore
                         .apply(stores.get(index))
-                        .thenCompose(
-                                operations -> submitInOrder(stores.get(index), operations, acknowledgements, errors)));
-        new HubCheck(chain, acknowledgements, errors).waitUntilMerged();
+                        .thenCompose(operations -> submitInOrder(stores.get(index), operations, result)));
+        new HubCheck(chain, result.acknowledgements(), errors).waitUntilMerged();
         if (errors.getCount() > 0) {
             throw new CommandException(
                     "restocking failed: " + errors.getDescriptions().getFirst());
         }
         hub.waitForReallocation();
-        return acknowledgements;
+        return result.acknowledgements();
     }
 
-    private CompletableFuture<Void> submitInOrder(
-            int store, List<Operation> operations, Acknowledgements acknowledgements, Errors errors) {
+    private CompletableFuture<Void> submitInOrder(int store, List<Operation> operations, LoadResult result) {
         // One client serves all stores, so only its thread writes the acknowledgements.
         ChainClient client = chain.getClients().getFirst();
-        Endpoint endpoint = StoreEndpoint.createFactory(products).createEndpoint(client, store, errors::add);
+        Endpoint endpoint = StoreEndpoint.createFactory(products).createEndpoint(client, store, result.errors()::add);
         Till till = new Till(client.getTimeNs(), 0, 0);
         CompletableFuture<Void> start = new CompletableFuture<>();
         CompletableFuture<Void> done = start;
         for (Operation operation : operations) {
             TillRequest request = till.createRequest(operation);
             done = done.thenCompose(_ -> endpoint.submitWithTimeout(request, client))
-                    .thenAccept(outcome -> {
-                        if (outcome.isAccepted()) {
-                            acknowledgements.addOperation(store, outcome.getPosition(), request, products);
-                        } else {
-                            errors.add("store " + store + " answered " + outcome.body());
-                        }
-                    });
+                    .thenAccept(outcome -> result.recordRequiredOutcome(store, request, outcome, products));
         }
         client.schedule(0, () -> start.complete(null));
         return done.whenComplete((_, _) -> endpoint.close());

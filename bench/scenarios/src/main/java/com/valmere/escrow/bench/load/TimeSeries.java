@@ -16,6 +16,9 @@ public record TimeSeries(Map<Long, Interval> seconds) {
         private Histogram latenciesUs = new Histogram(SIGNIFICANT_DIGITS);
 
         @JsonProperty
+        private Histogram coveredLatenciesUs = new Histogram(SIGNIFICANT_DIGITS);
+
+        @JsonProperty
         private long refusalCount;
 
         @JsonProperty
@@ -52,7 +55,13 @@ public record TimeSeries(Map<Long, Interval> seconds) {
             return latenciesUs.getValueAtPercentile(percentile) / 1_000.0;
         }
 
+        /** The same for the sales that did not borrow. */
+        public double getCoveredPercentileMs(double percentile) {
+            return coveredLatenciesUs.getValueAtPercentile(percentile) / 1_000.0;
+        }
+
         private void addAll(Interval other) {
+            coveredLatenciesUs.add(other.coveredLatenciesUs);
             latenciesUs.add(other.latenciesUs);
             refusalCount += other.refusalCount;
             borrowCount += other.borrowCount;
@@ -78,7 +87,11 @@ public record TimeSeries(Map<Long, Interval> seconds) {
 
     void recordSale(Outcome outcome, long intendedNs, long sentNs, long answeredNs) {
         Interval interval = getSecond(TimeUnit.NANOSECONDS.toSeconds(intendedNs));
-        interval.latenciesUs.recordValue(TimeUnit.NANOSECONDS.toMicros(answeredNs - intendedNs));
+        long latencyUs = TimeUnit.NANOSECONDS.toMicros(answeredNs - intendedNs);
+        interval.latenciesUs.recordValue(latencyUs);
+        if (!outcome.hasWaitedForBorrow()) {
+            interval.coveredLatenciesUs.recordValue(latencyUs);
+        }
         interval.refusalCount += outcome.isAccepted() ? 0 : 1;
         interval.borrowCount += outcome.hasWaitedForBorrow() ? 1 : 0;
         long sendDelayUs = TimeUnit.NANOSECONDS.toMicros(sentNs - intendedNs);

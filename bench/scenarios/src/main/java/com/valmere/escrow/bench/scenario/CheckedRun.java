@@ -72,7 +72,7 @@ public final class CheckedRun {
     /**
      * Makes the check of the histories expect {@code operations} too. They must concern none of the traffic's products.
      */
-    void expectInHistories(Acknowledgements operations) {
+    public void expectInHistories(Acknowledgements operations) {
         LoadResult result = new LoadResult(traffic.getProducts().size());
         result.acknowledgements().digestsByStore().putAll(operations.digestsByStore());
         loads.add(CompletableFuture.completedFuture(result));

@@ -3,7 +3,6 @@ package com.valmere.escrow.bench.scenario;
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.load.LoadResult;
-import com.valmere.escrow.bench.load.Measurements;
 import com.valmere.escrow.bench.load.Window;
 import com.valmere.escrow.traffic.OperationMix;
 import com.valmere.escrow.traffic.Traffic;
@@ -42,12 +41,18 @@ public record FlapScenario(TrafficSettings settings, Duration warmup, Duration d
         chain.sleepUntil(window.measuredFromNs());
         long cutCount = flapLinks(chain, groups.affected(), window.endNs());
         LoadResult flapping = chain.await(flappingLoad);
-        Measurements control = chain.await(controlLoad).measurements();
+        LoadResult control = chain.await(controlLoad);
         new HubApi(chain, 1).waitForMode(groups.affected(), "connected");
 
         figures.putCount("cuts", cutCount);
         FlapState.read(chain, traffic, groups)
-                .putFigures(figures, initial, flapping.measurements(), control, run.countFalseRefusals(flapping));
+                .putFigures(
+                        figures,
+                        initial,
+                        flapping.measurements(),
+                        control.measurements(),
+                        run.countFalseRefusals(flapping),
+                        run.countFalseRefusals(control));
         run.checkHubs(figures);
         figures.putCount(
                 "checked_operations", run.awaitLoads().acknowledgements().countOperations());

@@ -70,7 +70,8 @@ public record FlapState(List<Integer> flappingStores, double sliceRatio, long ep
             FlapState initial,
             Measurements flapping,
             Measurements control,
-            FalseRefusals falseRefusals) {
+            FalseRefusals falseRefusals,
+            FalseRefusals controlFalseRefusals) {
         figures.putCount("flapping_stores", flappingStores.size());
         figures.putCount("epochs", epochCount - initial.epochCount);
         figures.putDecimal("slice_ratio", sliceRatio / initial.sliceRatio);
@@ -78,5 +79,10 @@ public record FlapState(List<Integer> flappingStores, double sliceRatio, long ep
         figures.putDecimal("control_p99_ms", control.getPercentileMs(Latency.SALE, 99));
         figures.putCount("partitioned_sales", flapping.getCount(Latency.SALE_WHILE_PARTITIONED));
         PeakScenario.putFalseRefusals(figures, "", flapping, falseRefusals);
+        PeakScenario.putFalseRefusals(figures, "control_", control, controlFalseRefusals);
+        figures.putPercentage(
+                "borrow_pct", flapping.getCount(Latency.SALE_WITH_BORROW), flapping.getCount(Latency.SALE));
+        figures.putPercentage(
+                "control_borrow_pct", control.getCount(Latency.SALE_WITH_BORROW), control.getCount(Latency.SALE));
     }
 }

@@ -18,7 +18,7 @@ class FailoverScenarioTest {
     void noFaultCausesAFalseRefusalOrALostLease() throws IOException {
         TrafficSettings settings = new TrafficSettings(1, 3, 30, 200, 600, null, TrafficSettings.Stocking.SHELVES);
         FailoverScenario scenario = new FailoverScenario(
-                settings, List.of(), 1, Duration.ofSeconds(20), Duration.ofSeconds(6), Duration.ofSeconds(20));
+                settings, List.of(), 1, Duration.ofSeconds(20), Duration.ofSeconds(6), Duration.ofSeconds(20), null);
 
         Figures figures = scenario.run(SimulatedChain.createReplicated(1, 3, 2), _ -> {});
 
@@ -35,7 +35,7 @@ class FailoverScenarioTest {
         TrafficSettings settings = new TrafficSettings(1, 1, 100, 200, 600, null, TrafficSettings.Stocking.PLENTIFUL);
         Duration duration = Duration.ofSeconds(5);
 
-        Figures figures = new FailoverScenario(settings, List.of(Fault.STALLS), 2, duration, duration, duration)
+        Figures figures = new FailoverScenario(settings, List.of(Fault.STALLS), 2, duration, duration, duration, null)
                 .run(SimulatedChain.createReplicated(1, 1, 1), _ -> {});
 
         assertThat(figures.getErrors().getDescriptions()).isEmpty();

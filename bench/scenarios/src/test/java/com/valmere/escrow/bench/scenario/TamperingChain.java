@@ -37,6 +37,11 @@ record TamperingChain(SimulatedChain chain, Interceptor interceptor) implements 
     }
 
     @Override
+    public int getRegion(int store) {
+        return chain.getRegion(store);
+    }
+
+    @Override
     public <T> T await(CompletableFuture<T> future) {
         return chain.await(future);
     }
