@@ -13,12 +13,14 @@ import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a store's reports to the shard leaders, and their replies back. It keeps only batches, and drops what it cannot
+ * Routes a store's reports to the shard leaders, and their replies back. It keeps only batches and hedges, and drops what it cannot
  * route: the store repeats a report that gets no reply. Confined to the event loop of its context.
  */
 public final class Gateway {
@@ -32,6 +34,7 @@ public final class Gateway {
     private final ReportBatcher reports;
     private final ReplyBatcher replies;
     private final GatewaySegments segments;
+    private final List<HedgeResender> resendersByShard;
     private final LongConsumer unroutableReportCounter;
     private final LongConsumer invalidReportCounter;
 
@@ -41,6 +44,9 @@ public final class Gateway {
         this.reports = new ReportBatcher(context);
         this.replies = new ReplyBatcher(context);
         this.segments = new GatewaySegments(context.loop());
+        this.resendersByShard = IntStream.rangeClosed(1, context.shardCount())
+                .mapToObj(shard -> new HedgeResender(context, () -> leaderOfShard.apply(shard), reports))
+                .toList();
         this.unroutableReportCounter = createDropCounter(context, "no_leader");
         this.invalidReportCounter = createDropCounter(context, "invalid");
     }
@@ -81,16 +87,18 @@ public final class Gateway {
 
     private void routeReport(NodeId storeNode, Report report) {
         NodeId leader = leaderOfShard.apply(report.getShard());
+        RoutedReport routed = RoutedReport.newBuilder()
+                .setReplica(storeNode.replica())
+                .setReport(report)
+                .build();
+        if (report.getIsHedge()) {
+            resendersByShard.get(report.getShard() - 1).retainReport(routed, leader);
+        }
         if (leader == null) {
             unroutableReportCounter.accept(1);
-            return;
+        } else {
+            reports.sendReport(leader, routed);
         }
-        reports.sendReport(
-                leader,
-                RoutedReport.newBuilder()
-                        .setReplica(storeNode.replica())
-                        .setReport(report)
-                        .build());
     }
 
     private void routeReplies(ByteString payload) throws InvalidProtocolBufferException {

@@ -37,9 +37,11 @@ class GatewayTest {
     private final List<List<Integer>> shardsOfReportBatches = new ArrayList<>();
     private final List<List<Integer>> shardsOfStoreMessages = new ArrayList<>();
 
+    private NodeId announcedLeader = LEADER;
+
     GatewayTest() {
         simulator.getNetwork().setConditions((NodeId _, NodeId _) -> LinkConditions.LOCAL);
-        Gateway.start(simulator.getHost(GATEWAY).start(), _ -> LEADER);
+        Gateway.start(simulator.getHost(GATEWAY).start(), _ -> announcedLeader);
         leader.network()
                 .subscribe(
                         Channel.SHARD_REPORT,
@@ -81,6 +83,20 @@ class GatewayTest {
         IntStream.range(0, 2_000).forEach(key -> sums.addSpent(key, 1));
         sendReports(createReport(1).setSums(sums.build()).setIsPartial(true));
         sendReports(createReport(2).setSums(sums.build()));
+
+        assertThat(shardsOfReportBatches).containsExactly(List.of(2));
+    }
+
+    @Test
+    void recentHedgesGoToANewLeaderOnce() {
+        announcedLeader = NodeId.ofHub(2, 2);
+        sendReports(createReport(1).setIsHedge(true));
+        simulator.runFor(1_000);
+        sendReports(createReport(2).setIsHedge(true), createReport(3).setIsUrgent(true));
+        simulator.runFor(200);
+
+        announcedLeader = LEADER;
+        simulator.runFor(1_000);
 
         assertThat(shardsOfReportBatches).containsExactly(List.of(2));
     }
