@@ -24,6 +24,7 @@ import com.valmere.escrow.store.leader.Leader;
 import com.valmere.escrow.store.leader.StoreMetrics;
 import com.valmere.escrow.store.link.BacklogSummarizer;
 import com.valmere.escrow.store.link.ClockMonitor;
+import com.valmere.escrow.store.link.FollowerRelay;
 import com.valmere.escrow.store.link.Gateways;
 import com.valmere.escrow.store.link.Leases;
 import com.valmere.escrow.store.link.LinkResources;
@@ -71,10 +72,12 @@ public final class StoreNode implements Node {
         this.stateMachine =
                 new StoreStateMachine(context.id().group(), context.shardCount(), openLogFiles(context, settings));
         this.replica = replicaFactory.startReplica(stateMachine);
+        Gateways gateways = new Gateways(context, homeHub);
         this.linkResources = new LinkResources(
                 settings.reports(),
                 new BacklogSummarizer(context, settings.reports()),
-                new Gateways(context, homeHub),
+                gateways,
+                new FollowerRelay(context, gateways),
                 new Leases(context.loop(), context.shardCount()),
                 new AllowanceTable(context),
                 new Rpc<>(context, Channel.BALANCE, BalanceRequest.parser(), BalanceResponse.parser()),
@@ -111,6 +114,7 @@ public final class StoreNode implements Node {
         context.network().subscribe(Channel.SESSION, node::handleHubMessage);
         context.network().subscribe(Channel.SESSION_BULK, node::handleHubMessage);
         context.network().addDisconnectListener(gateways::handleDisconnect);
+        node.linkResources.relay().start(node::handleReplies);
         node.uplinkMonitor.start();
         ClockMonitor.start(context, node.replica, gateways);
         node.linkResources.allowances().start(node.replica, gateways::getGateway);
@@ -224,10 +228,17 @@ public final class StoreNode implements Node {
     }
 
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
+        linkResources.relay().handleHubMessage(gateway, payload);
         if (leader != null) {
             uplinkMonitor.recordHubMessage();
-            leader.getLink().handleMessage(gateway, HubMessage.parseFrom(payload));
+            handleReplies(gateway, payload);
             uploader.handleHubMessage();
+        }
+    }
+
+    private void handleReplies(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
+        if (leader != null) {
+            leader.getLink().handleMessage(gateway, HubMessage.parseFrom(payload));
         }
     }
 

@@ -144,6 +144,22 @@ class BorrowTest {
     }
 
     @Test
+    void aLeaderWithoutAnUplinkBorrowsThroughAFollower() {
+        NodeId leader = store.getLeader();
+        store.simulator
+                .getNetwork()
+                .cutOneWay((sender, recipient) -> sender.role() != recipient.role()
+                        && List.of(sender, recipient).contains(leader));
+        store.hubs.pushGrant(milk, 1);
+
+        Answer sale = store.sellItem("milk", 3);
+
+        assertThat(sale.status()).isEqualTo(201);
+        assertThat(sale.body().required("mode").asString()).isEqualTo("connected");
+        assertThat(store.getLeader()).isEqualTo(leader);
+    }
+
+    @Test
     void aLostBorrowIsSentAgainBeforeTheDeadline() {
         var loss = store.simulator.getNetwork().addFilter((_, _, channel, _) -> channel != Channel.SESSION);
         CompletableFuture<HttpResponse> waiting = store.sendSale("milk", 3);

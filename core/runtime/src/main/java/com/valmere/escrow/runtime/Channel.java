@@ -22,6 +22,8 @@ public enum Channel {
     SESSION_BULK(80, Scope.STORE_AND_HUB, true),
     /** Checks whether a store node reaches the hubs. */
     UPLINK(81, Scope.ANY, false),
+    /** A store leader's hedged reports and their replies, on their way through a follower. */
+    UPLINK_RELAY(122, Scope.GROUP, false),
     /** Reads the hubs' wall clock. */
     CLOCK(82, Scope.ANY, false),
     /** A store's sale statistics, to its gateway and on to the other hubs. */

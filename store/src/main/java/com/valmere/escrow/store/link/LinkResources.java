@@ -11,6 +11,7 @@ public record LinkResources(
         ReportSettings reportSettings,
         BacklogSummarizer summarizer,
         Gateways gateways,
+        FollowerRelay relay,
         Leases leases,
         AllowanceTable allowances,
         Rpc<BalanceRequest, BalanceResponse> balanceRpc,

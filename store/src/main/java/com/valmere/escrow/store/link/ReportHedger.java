@@ -9,6 +9,7 @@ import com.valmere.escrow.runtime.NodeId;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Keeps a borrow independent of any one hub. It repeats a late urgent report through the other two gateways in turn, and
@@ -18,7 +19,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class ReportHedger {
     /** Twice a healthy answer's time from a shard leader in another hub. */
-    private static final long HEDGE_DELAY_MS = 150;
+    static final long HEDGE_DELAY_MS = 150;
 
     private static final long CONNECT_INTERVAL_MS = 10_000;
 
@@ -28,13 +29,16 @@ public final class ReportHedger {
     private final NodeContext context;
     private final BooleanSupplier isStopped;
     private final Gateways gateways;
+    private final Consumer<ByteString> relay;
     private final BitSet scheduledShards = new BitSet();
     private long nextConnectTimeMs = Long.MIN_VALUE;
 
-    public ReportHedger(NodeContext context, BooleanSupplier isStopped, Gateways gateways) {
+    /** @param relay gets a copy of each hedged message that has an urgent report */
+    public ReportHedger(NodeContext context, BooleanSupplier isStopped, Gateways gateways, Consumer<ByteString> relay) {
         this.context = context;
         this.isStopped = isStopped;
         this.gateways = gateways;
+        this.relay = relay;
     }
 
     /** Sends the other gateways an empty message at intervals, because a hub cannot dial a store. */
@@ -87,7 +91,11 @@ public final class ReportHedger {
     private void sendCopies(NodeId gateway, List<Report> reports) {
         StoreMessage.Builder message = StoreMessage.newBuilder();
         reports.forEach(report -> message.addReports(report.toBuilder().setIsHedge(true)));
-        context.network().send(gateway, Channel.SESSION, message.build().toByteString());
+        ByteString payload = message.build().toByteString();
+        context.network().send(gateway, Channel.SESSION, payload);
+        if (reports.stream().anyMatch(Report::getIsUrgent)) {
+            relay.accept(payload);
+        }
     }
 
     private List<NodeId> listOtherGateways() {

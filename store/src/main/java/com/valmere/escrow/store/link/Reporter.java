@@ -75,7 +75,7 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.allowances = resources.allowances();
         this.borrows = new Borrows(context, state, this::requestReport);
-        this.hedger = new ReportHedger(context, committer::isStopped, gateways);
+        this.hedger = new ReportHedger(context, committer::isStopped, gateways, resources.relay()::relayReports);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
         this.initialPosition = state.getLog().getPosition();

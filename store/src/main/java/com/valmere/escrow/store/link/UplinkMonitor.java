@@ -82,7 +82,7 @@ public final class UplinkMonitor {
 
     /** The timeout grows with the silence: after a long cut, a hub may have hundreds of handshakes waiting. */
     private void checkOwnUplink(NodeId follower) {
-        long timeoutMs = Math.min(getSilenceMs(), 2 * context.timeouts().leaseMs());
+        long timeoutMs = Math.min(getSilenceMs() / 2, 2 * context.timeouts().leaseMs());
         runCheck(gateways, timeoutMs, _ -> scheduleRetry(), () -> confirmFollower(follower));
     }
 

@@ -61,7 +61,7 @@ public final class EmulatedStore {
         this.lastSaleTimeMs = context.loop().getMonotonicTimeMs();
         this.dueSaleCount = context.random().nextDouble();
         this.gateways = new Gateways(context, Regions.getDefaultRegion(store));
-        this.hedger = new ReportHedger(context, () -> isCut, gateways);
+        this.hedger = new ReportHedger(context, () -> isCut, gateways, _ -> {});
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
         context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
         context.network().addDisconnectListener(gateways::handleDisconnect);
