@@ -17,6 +17,7 @@ import com.valmere.escrow.store.StoreFixture.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -141,6 +142,38 @@ class BorrowTest {
 
         assertThat(sale.status()).isEqualTo(201);
         assertThat(sale.body().required("mode").asString()).isEqualTo("partitioned");
+    }
+
+    @Test
+    void aPrefetchThatDetectsACutSparesTheSalesOfEveryShardTheTimeout() {
+        List<String> skus =
+                IntStream.range(0, 8).mapToObj(index -> "item-" + index).toList();
+        for (String sku : skus) {
+            long key = store.addItem(sku, 0);
+            store.applyDirectives(key, Directive.newBuilder().setStandbyGrant(createQuantity(key, 1)));
+        }
+        store.simulator.runFor(100);
+        store.cutLink();
+        store.post("/v1/prefetch", createBasket("milk", 5));
+        store.simulator.runFor(1_010);
+
+        List<CompletableFuture<HttpResponse>> sales =
+                skus.stream().map(sku -> store.sendSale(sku, 1)).toList();
+        store.simulator.runFor(HUB_ROUND_TRIP_MS);
+
+        assertThat(sales)
+                .allSatisfy(
+                        sale -> assertThat(sale).isCompletedWithValueMatching(response -> response.status() == 201));
+    }
+
+    @Test
+    void aPrefetchAtTheEndOfACutIsBorrowedAfterIt() {
+        store.partitionStore();
+        store.post("/v1/prefetch", createBasket("milk", 5));
+
+        store.reconnectStore();
+
+        assertThat(waitForBorrow(1)).isEqualTo(5);
     }
 
     @Test

@@ -82,9 +82,7 @@ public final class TillWrites {
         if (prefetch.accountKey() != Operation.NO_ACCOUNT) {
             quantities.put(prefetch.accountKey(), Borrows.PREFETCHED_POINTS);
         }
-        quantities
-                .long2LongEntrySet()
-                .fastForEach(entry -> link.getBorrows().prefetchKey(entry.getLongKey(), entry.getLongValue()));
+        quantities.long2LongEntrySet().fastForEach(entry -> link.prefetchKey(entry.getLongKey(), entry.getLongValue()));
         return CompletableFuture.completedFuture(PREFETCH_RESPONSE);
     }
 

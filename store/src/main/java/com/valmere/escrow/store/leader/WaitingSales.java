@@ -55,6 +55,9 @@ final class WaitingSales {
         WaitingSale sale = new WaitingSale(identity, attempt, deadlineMs);
         saleByIdentity.put(identity, sale);
         sale.handleResult(shortage, null);
+        if (submitter.link().isCutOff()) {
+            sale.debits.keySet().forEach(submitter.link()::endLeaseIfCutOff);
+        }
         return sale.result;
     }
 

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import com.valmere.escrow.runtime.NodeContext;
+import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -94,18 +95,26 @@ public final class Borrows {
     /**
      * Borrows up to {@code quantity} ahead of a sale. For an account, it accepts any smaller quantity that is
      * obtainable.
-     */
-    public void prefetchKey(long key, long quantity) {
-        if (state.getSlices().getExclusive(key) >= quantity
-                || !state.getSessionOfKey(key).canBorrow(key)
-                || getDemands(key).size() >= MAX_PREFETCHED_KEY_COUNT) {
-            return;
+     * Returns whether a borrow is requested now. */
+    boolean prefetchKey(long key, long quantity) {
+        Session session = state.getSessionOfKey(key);
+        long nowMs = context.loop().getMonotonicTimeMs();
+        if (!session.isLive()) {
+            // The session may be live again before the sale. Until then, no report removes the expired prefetches.
+            getDemands(key).values().removeIf(demand -> demand.needs.isEmpty() && nowMs >= demand.prefetchExpiryTimeMs);
+        } else if (!session.canBorrow(key)) {
+            return false;
+        }
+        if (state.getSlices().getExclusive(key) >= quantity || getDemands(key).size() >= MAX_PREFETCHED_KEY_COUNT) {
+            return false;
         }
         Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
         demand.prefetchQuantity = Math.max(demand.prefetchQuantity, quantity);
-        demand.prefetchExpiryTimeMs =
-                context.loop().getMonotonicTimeMs() + 2 * context.timeouts().borrowTimeoutMs();
-        requestBorrow(key, demand);
+        demand.prefetchExpiryTimeMs = nowMs + 2 * context.timeouts().borrowTimeoutMs();
+        if (session.isLive()) {
+            requestBorrow(key, demand);
+        }
+        return session.isLive();
     }
 
     /** Returns the borrows for the next report: the new ones, and those that have gone unanswered for too long. */

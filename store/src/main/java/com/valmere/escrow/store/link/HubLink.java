@@ -94,6 +94,7 @@ public final class HubLink {
     private final List<ShardLink> links;
     private final EventLoop.Timer tickTimer;
     private long lastAnswerTimeMs;
+    private boolean isCutOff;
 
     /**
      * @param decisionListener gets the outcome of each decided intent
@@ -186,7 +187,20 @@ public final class HubLink {
         ShardLink link = links.get(state.getShard(key) - 1);
         long silenceMs = context.loop().getMonotonicTimeMs() - lastAnswerTimeMs;
         if (link.session.isLive() && silenceMs >= context.timeouts().borrowTimeoutMs()) {
+            isCutOff = true;
             changeMode(link, Mode.PARTITIONED);
+        }
+    }
+
+    /** Returns whether {@link #endLeaseIfCutOff} has ended a lease, and no shard has answered since. */
+    public boolean isCutOff() {
+        return isCutOff;
+    }
+
+    /** Borrows ahead of a sale. The borrow times out like a sale's, so that the sale need not detect a cut itself. */
+    public void prefetchKey(long key, long quantity) {
+        if (getBorrows().prefetchKey(key, quantity)) {
+            context.loop().schedule(context.timeouts().borrowTimeoutMs(), () -> endLeaseIfCutOff(key));
         }
     }
 
@@ -240,6 +254,7 @@ public final class HubLink {
         boolean isFirstAnswer = !reporter.getWindow(link.shard).isCursorKnown();
         boolean isAnswer = reporter.handleReply(gateway, reply) != Acknowledgement.NONE;
         if (reply.hasRenewalTimeMs() || reply.hasReceipt()) {
+            isCutOff = false;
             lastAnswerTimeMs = context.loop().getMonotonicTimeMs();
         }
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
