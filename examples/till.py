@@ -43,7 +43,7 @@ class Response:
 
 
 class Store:
-    """Sends each request to the store's nodes round-robin until one gives a final response."""
+    """Tries the store's nodes round-robin until one gives a final response, and stays with the leader."""
 
     def __init__(self, node_urls: list[str], token: str, timeout_s: float) -> None:
         self._node_urls = itertools.cycle(node_urls)
@@ -75,6 +75,9 @@ class Store:
                 reply = error_reply
             with reply:
                 if reply.status not in (408, 429) and reply.status < 500:
+                    if "Forwarded-To" in reply.headers:
+                        # This node does not lead, perhaps because it is slow.
+                        self._node_url = next(self._node_urls)
                     return Response(reply.status, json.loads(reply.read() or "{}"))
         except (OSError, http.client.HTTPException):
             pass

@@ -205,6 +205,30 @@ class TillIntegrationTest {
         assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(350);
     }
 
+    @Test
+    void pythonExampleMovesToTheLeader() {
+        URI leaderUrl = nodeUrls.get(chain.waitForLeader(NODES.getFirst()).replica() - 1);
+        URI followerUrl = nodeUrls.get(leaderUrl.equals(nodeUrls.getFirst()) ? 1 : 0);
+        String script = """
+        import sys, till
+        store = till.Store(sys.argv[1:3], sys.argv[3], 60)
+        for _ in range(2):
+            store.send_request("/v1/prefetch", {"account": "1"})
+            print(store._node_url)
+        """;
+        ProcessBuilder process = new ProcessBuilder(
+                "python3",
+                "-Bc",
+                script,
+                followerUrl.toString(),
+                leaderUrl.toString(),
+                chain.getClient().getTillToken(STORE));
+        process.environment().put("PYTHONPATH", "../../examples");
+
+        assertThat(CommandResult.runProcess(process).requireSuccess().lines())
+                .containsExactly(leaderUrl.toString(), leaderUrl.toString());
+    }
+
     private Result.Accepted requireAccepted(Operation operation) {
         Result result = client.submit(new Identity(till, ++lastSequence), operation);
         assertThat(result).as("the result of %s", operation).isInstanceOf(Result.Accepted.class);
