@@ -6,13 +6,13 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import java.util.List;
 
 /**
- * Sizes the slices of accounts and gift cards. Points are granted to the store where the member earned them. But the
- * last {@link #POOL_RESERVE_POINTS} are only standby there, so that another store can borrow them while that one is
- * unreachable, and a redemption in a cut opens no claim. journal/points.md compares the alternatives.
+ * Sizes the slices of accounts and gift cards. Points are granted to the store where the member earned them. But they
+ * are only standby there, so that another store can borrow them while that one is unreachable, and a redemption in a cut opens
+ * no claim. journal/points.md compares the alternatives.
  */
 public record BalanceSlices(
         Sessions sessions, Grants grants, Recalls recalls, WatchedKeys watchedKeys, int shardCount) {
-    private static final long POOL_RESERVE_POINTS = 500;
+
     /** Bounds the memory that account slices take on a store node. */
     private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
 
@@ -26,8 +26,9 @@ public record BalanceSlices(
         if (quantity <= 0 || quantity < Math.ceilDiv(escrow.getBalance(), 4) || !acceptsSlice(escrow, session)) {
             return;
         }
-        long exclusive = Math.clamp(escrow.getPool() - getReserve(escrow, session), 0, quantity);
-        grants.grantFromPool(escrow, session, exclusive);
+        if (!isStandbyOnly(escrow, session)) {
+            grants.grantFromPool(escrow, session, quantity);
+        }
         if (escrow.isAccount()) {
             grants.grantStandby(escrow, session, escrow.getBalance() - escrow.getTotalHeld());
         }
@@ -40,9 +41,8 @@ public record BalanceSlices(
         if (held > 0 && escrow.getStandby(session) == 0) {
             recalls.recallSlice(escrow, session, Math.max(0, held - excess));
         }
-        long shortage = Math.min(getReserve(escrow, session), escrow.getBalance()) - escrow.getPool();
-        if (shortage > 0 && getReserve(escrow, session) > 0) {
-            recalls.demoteUnits(escrow, session, Math.max(0, escrow.getExclusive(session) - shortage));
+        if (isStandbyOnly(escrow, session) && escrow.getTotalExclusive() > 0) {
+            recalls.demoteUnits(escrow, session, 0);
         }
         trimStandby(escrow);
         if (hasUnreachableExcess(escrow)) {
@@ -81,7 +81,7 @@ public record BalanceSlices(
         return escrow.mayHaveStandby() ? escrow.getTotalHeld() - Math.max(0, escrow.getBalance()) : 0;
     }
 
-    private static long getReserve(Escrow escrow, Session session) {
-        return escrow.isAccount() && session.hasStockRecords() ? POOL_RESERVE_POINTS : 0;
+    private static boolean isStandbyOnly(Escrow escrow, Session session) {
+        return escrow.isAccount() && session.hasStockRecords();
     }
 }

@@ -1,0 +1,46 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.protocol.Keys;
+import org.junit.jupiter.api.Test;
+
+/** A member's points can be spent in a cut at their home store, and meanwhile at every other store. */
+class PointsTest {
+    private static final long BALANCE = 20_000;
+
+    private final ModelChain chain = new ModelChain(2);
+    private final ModelStore home = chain.getStore(1);
+    private final ModelStore other = chain.getStore(2);
+    private final long account = Keys.ofAccount("42");
+
+    PointsTest() {
+        chain.importAccount(account, BALANCE, 1);
+        chain.runUntilConverged();
+    }
+
+    @Test
+    void theWholeBalanceIsBorrowedWithoutAnAnswerFromTheHomeStore() {
+        assertThat(home.getSlice(account)).isEqualTo(BALANCE);
+
+        assertThat(borrowWhileHomeIsSilent(BALANCE)).isEqualTo(BALANCE);
+    }
+
+    @Test
+    void theRestOfTheBalanceStaysInThePoolAfterARedemptionAtHome() {
+        home.spendOrBorrow(account, 700);
+        chain.runUntilConverged();
+
+        assertThat(home.getSlice(account)).isEqualTo(BALANCE - 700);
+        assertThat(borrowWhileHomeIsSilent(BALANCE - 700)).isEqualTo(BALANCE - 700);
+    }
+
+    /** Returns the points that the shard grants in its first reply. */
+    private long borrowWhileHomeIsSilent(long points) {
+        other.spendOrBorrow(account, points);
+        chain.mergeReport(other.createReport(Integer.MAX_VALUE / 2));
+        return chain.createReply(other).getDirectivesList().stream()
+                .flatMap(directive -> directive.getGrant().getQuantitiesList().stream())
+                .reduce(0L, Long::sum);
+    }
+}
