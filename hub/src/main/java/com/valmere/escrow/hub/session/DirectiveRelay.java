@@ -77,11 +77,17 @@ final class DirectiveRelay {
     }
 
     private void sendDueReplies() {
-        dueStores.stream().forEach(this::sendReply);
+        dueStores.stream().forEach(store -> sendDirectives(store, getLocalRoute(store)));
         dueStores.clear();
     }
 
-    private void sendReply(int store) {
+    private Route getLocalRoute(int store) {
+        NodeId gateway = NodeId.ofHub(context.id().replica(), Keys.getHomeShard(store, context.shardCount()));
+        return new Route(gateway, leaderReplicaByStore.get(store));
+    }
+
+    /** Sends the unacknowledged directives of {@code store} now. */
+    void sendDirectives(int store, Route route) {
         // The ledger may have been reset since the directive was applied.
         if (ledger.getSession(store) == null) {
             return;
@@ -92,12 +98,11 @@ final class DirectiveRelay {
         }
         RoutedReply.Builder routed = RoutedReply.newBuilder()
                 .setStore(store)
-                .setReplica(leaderReplicaByStore.get(store))
+                .setReplica(route.replica())
                 .setHubMessage(HubMessage.newBuilder().addReplies(reply).build().toByteString());
-        NodeId gateway = NodeId.ofHub(context.id().replica(), Keys.getHomeShard(store, context.shardCount()));
         context.network()
                 .send(
-                        gateway,
+                        route.gateway(),
                         Channel.SHARD_REPLY,
                         ReplyBatch.newBuilder().addReplies(routed).build().toByteString());
     }

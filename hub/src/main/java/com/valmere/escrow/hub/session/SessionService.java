@@ -115,7 +115,15 @@ public final class SessionService {
                     context.loop().getMonotonicTimeMs(),
                     context.timeouts().borrowTimeoutMs());
         }
+        relayThroughFollower(link);
         reportQueue.addReport(link, received);
+    }
+
+    private void relayThroughFollower(StoreLink link) {
+        Route route = link.getFollowerRoute();
+        if (route != null) {
+            context.loop().execute(() -> relay.sendDirectives(link.store, route));
+        }
     }
 
     private void handleUrgentDirective(int store) {
@@ -123,6 +131,7 @@ public final class SessionService {
             StoreLink link = getLink(store);
             link.markBorrowing(
                     context.loop().getMonotonicTimeMs() + context.timeouts().borrowTimeoutMs());
+            relayThroughFollower(link);
             Route route = link.getRoute();
             if (route != null && route.gateway().replica() == context.id().replica()) {
                 return;

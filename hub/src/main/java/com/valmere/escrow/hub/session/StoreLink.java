@@ -37,6 +37,7 @@ final class StoreLink {
     boolean hasSubmittedTimeout;
 
     private @Nullable Route route;
+    private @Nullable Route followerRoute;
     private boolean acceptsBulkReplies;
     private long routeEpoch;
     private long lastReportAtMs;
@@ -64,6 +65,11 @@ final class StoreLink {
                 || (!isProbe && !report.getIsHedge() && !received.route().equals(route))) {
             route = received.route();
             window.rewind(nowMs);
+        }
+        if (report.getIsHedge() && received.route().replica() != route.replica()) {
+            followerRoute = received.route();
+        } else if (!report.getIsHedge()) {
+            followerRoute = null;
         }
         if (received.route().equals(route)) {
             acceptsBulkReplies = report.hasBulkMarker();
@@ -94,6 +100,12 @@ final class StoreLink {
     @Nullable
     Route getRoute() {
         return route;
+    }
+
+    /** Returns the route through a follower of the store, while its leader's own reports do not arrive. */
+    @Nullable
+    Route getFollowerRoute() {
+        return followerRoute;
     }
 
     boolean acceptsBulkReplies() {

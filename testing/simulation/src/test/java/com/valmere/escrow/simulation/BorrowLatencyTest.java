@@ -97,6 +97,20 @@ class BorrowLatencyTest {
         assertThat(measureSale(findLeader(ApiClient.getStoreNodes(hub)), sale)).isLessThan(450);
     }
 
+    @Test
+    void aBorrowWithARecallSurvivesTheLossOfTheStoreLeadersUplink() {
+        Map<String, ?> sale = prepareRecallSale(1);
+        simulator.runFor(1_000);
+        NodeId leader = findLeader(ApiClient.getStoreNodes(1));
+
+        simulator
+                .getNetwork()
+                .cutOneWay((sender, recipient) -> sender.role() != recipient.role()
+                        && List.of(sender, recipient).contains(leader));
+
+        assertThat(measureSale(leader, sale)).isLessThan(300);
+    }
+
     private Replica.Factory createRecordingFactory(NodeContext context) {
         return new Replica.Factory() {
             @Override
