@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.accounts.AllowanceListener;
 import com.valmere.escrow.hub.ledger.accounts.AllowanceView;
+import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements StateMachine<CommandResult> {
 
-    public static final long TICK_INTERVAL_MS = 100;
+    public static final long TICK_INTERVAL_MS = LedgerClock.TICK_INTERVAL_MS;
 
     private final int shardNumber;
     private final int shardCount;

@@ -3,7 +3,10 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.Borrow;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member's points can be spent in a cut at their home store, and meanwhile at every other store. */
 class PointsTest {
@@ -35,10 +38,28 @@ class PointsTest {
         assertThat(borrowWhileHomeIsSilent(BALANCE - 700)).isEqualTo(BALANCE - 700);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 12", "300, 5", "4000, 42"})
+    void aBorrowOfPointsThatASilentStorePrefetchedLastsAsLongAsItsSaleWaits(int timeoutMs, int expectedTickCount) {
+        Borrow.Builder borrow = Borrow.newBuilder().setKey(account).setQuantity(BALANCE);
+        chain.mergeReport(home.createReport(0).toBuilder().addBorrows(borrow).build());
+        chain.mergeReport(other.createReport(0).toBuilder()
+                .addBorrows(borrow.setTimeoutMs(timeoutMs))
+                .build());
+
+        int tickCount = 0;
+        for (; tickCount < 100 && chain.createReply(other).getDirectivesCount() == 0; tickCount++) {
+            chain.applyTick();
+        }
+
+        assertThat(tickCount).isEqualTo(expectedTickCount);
+        assertThat(chain.createReply(other).getDirectives(0).hasDenial()).isTrue();
+    }
+
     /** Returns the points that the shard grants in its first reply. */
     private long borrowWhileHomeIsSilent(long points) {
         other.spendOrBorrow(account, points);
-        chain.mergeReport(other.createReport(Integer.MAX_VALUE / 2));
+        chain.mergeReport(other.createReport(0));
         return chain.createReply(other).getDirectivesList().stream()
                 .flatMap(directive -> directive.getGrant().getQuantitiesList().stream())
                 .reduce(0L, Long::sum);

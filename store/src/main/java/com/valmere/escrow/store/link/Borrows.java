@@ -138,6 +138,7 @@ public final class Borrows {
             borrows.add(Borrow.newBuilder()
                     .setKey(entry.getLongKey())
                     .setQuantity(quantity)
+                    .setTimeoutMs(state.isUpgraded() ? (int) context.timeouts().borrowTimeoutMs() : 0)
                     .setIsPrefetch(state.isUpgraded() && demand.needs.isEmpty() && Keys.isAccount(entry.getLongKey()))
                     .build());
             return false;

@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.Borrower;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.wire.Borrow;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
@@ -20,8 +21,15 @@ import java.util.List;
  * reclaiming. A borrower's own slice may be recalled for an earlier one, so two stores cannot livelock.
  */
 public final class Borrows {
-    /** A little longer than a sale waits. */
-    private static final int BORROW_TIMEOUT_TICKS = 12;
+    private static final long VERSION_1_TIMEOUT_MS = 1_000;
+
+    /** Bounds how long a faulty store's borrow can stay at the head of a queue. */
+    private static final long MAX_TIMEOUT_MS = 30_000;
+
+    /** A borrow outlasts the sale that waits for it by this much. */
+    private static final int TIMEOUT_MARGIN_TICKS = 2;
+
+    private static final int MAX_DOUBLING_COUNT = 12;
 
     private final Sessions sessions;
     private final Grants grants;
@@ -51,12 +59,13 @@ public final class Borrows {
     }
 
     /** Queues a borrow. One that the store already has for the key is replaced, and keeps its queue position. */
-    public void queueBorrow(long key, Session session, long quantity, boolean isPrefetch) {
+    public void queueBorrow(Session session, Borrow borrow) {
         addBorrower(Borrower.newBuilder()
-                .setKey(key)
+                .setKey(borrow.getKey())
                 .setStore(session.getStore())
-                .setQuantity(quantity)
-                .setIsPrefetch(isPrefetch)
+                .setQuantity(borrow.getQuantity())
+                .setIsPrefetch(borrow.getIsPrefetch())
+                .setTimeoutMs(borrow.getTimeoutMs())
                 .setTick(clock.getTickCount())
                 .build());
     }
@@ -106,7 +115,7 @@ public final class Borrows {
         if (getShortage(escrow, borrower) == 0 && !isBeingRecalled(escrow, session)) {
             return true;
         }
-        if (session.isRetiring() || getAgeTicks(borrower) >= BORROW_TIMEOUT_TICKS) {
+        if (session.isRetiring() || getAgeTicks(borrower) >= getTimeoutTicks(borrower)) {
             denials.denyLateBorrow(escrow, session, borrower.getQuantity());
             return true;
         }
@@ -172,7 +181,8 @@ public final class Borrows {
         long missing = getTotalShortage(escrow, waiting) - expectedSupply;
         if (missing > 0) {
             // Stores have often sold part of their recorded slices, so the recall grows with the first borrower's wait.
-            long requested = Math.min(missing, Quantities.LIMIT >> BORROW_TIMEOUT_TICKS) << (1 + getAgeTicks(first));
+            long requested = Math.min(missing, Quantities.LIMIT >> MAX_DOUBLING_COUNT)
+                    << Math.min(1 + getAgeTicks(first), MAX_DOUBLING_COUNT);
             long recalled = requested - recalls.refillPool(escrow, idleHolders, requested);
             recalls.refillPool(escrow, laterBorrowers, getShortage(escrow, first) - expectedSupply - recalled);
         }
@@ -211,6 +221,11 @@ public final class Borrows {
 
     private static boolean isBeingRecalled(Escrow escrow, Session session) {
         return session.getDirectives().hasRecallOrDemotion(escrow.getKey());
+    }
+
+    private static long getTimeoutTicks(Borrower borrower) {
+        long timeoutMs = borrower.getTimeoutMs() > 0 ? borrower.getTimeoutMs() : VERSION_1_TIMEOUT_MS;
+        return Math.min(timeoutMs, MAX_TIMEOUT_MS) / LedgerClock.TICK_INTERVAL_MS + TIMEOUT_MARGIN_TICKS;
     }
 
     private long getAgeTicks(Borrower borrower) {

@@ -4,6 +4,8 @@ import com.valmere.escrow.hub.wire.ClockImage;
 
 /** The shard's clocks, which advance only through commands. */
 public final class LedgerClock {
+    public static final long TICK_INTERVAL_MS = 100;
+
     /** A longer step between two commands is treated as a clock jump. */
     private static final long MAX_STEP_MS = 3_600_000;
 

@@ -234,14 +234,15 @@ public record ReportMerger(
     }
 
     /** Shrinks the borrow to the balance. A prefetch that would add nothing is denied, so that the store stops asking. */
-    private void addPrefetch(Escrow escrow, Session session, long maxQuantity) {
-        long quantity = Math.min(maxQuantity, escrow.getBalance());
+    private void addPrefetch(Escrow escrow, Session session, Borrow borrow) {
+        long quantity = Math.min(borrow.getQuantity(), escrow.getBalance());
         if (quantity > escrow.getExclusive(session)
                 && parts.refills().balanceSlices().hasCapacityFor(escrow, session)) {
-            borrows.queueBorrow(escrow.getKey(), session, quantity, true);
+            borrows.queueBorrow(
+                    session, borrow.toBuilder().setQuantity(quantity).build());
             watchedKeys.markForReview(escrow);
         } else {
-            denials.denyBorrow(escrow, session, maxQuantity, escrow.getExclusive(session));
+            denials.denyBorrow(escrow, session, borrow.getQuantity(), escrow.getExclusive(session));
         }
     }
 
@@ -251,9 +252,9 @@ public record ReportMerger(
         if (escrow == null || escrow.hasFlag(Escrow.Flag.PARKED)) {
             denials.denyUnknownKey(borrow.getKey(), session);
         } else if (borrow.getIsPrefetch()) {
-            addPrefetch(escrow, session, borrow.getQuantity());
+            addPrefetch(escrow, session, borrow);
         } else if (borrow.getQuantity() > 0) {
-            borrows.queueBorrow(borrow.getKey(), session, borrow.getQuantity(), false);
+            borrows.queueBorrow(session, borrow);
             watchedKeys.markForReview(escrow);
         }
     }
