@@ -31,6 +31,10 @@ deletion starts a new scan of the hub's archive.
   like the store's log, and the salvage skipped the pages before that end. Logs are now compared by digest too: before the tills
   pause, and in `audit --dir`. A store node caches each sealed segment's digest. The first comparison decodes its whole log, which
   is not measured at seven days of the peak rate.
+- **All three hubs share a join only after two of them are lost.** One seed needed only a partition between the hubs. The old copy was
+  verified by a hub that lacked the other branch, and that hub fetched it from a peer before the store's first upload. A retry was then listed twice.
+  A store now verifies again when its gateway is beyond what it has verified or served, and a salvage treats a log as a fourth
+  history where the archive leaves that log's branch and returns to it.
 - **A fenced store stays fenced.** The restart point of an interrupted salvage could reach it just after the next salvage's fence.
   The merge then got 409 until its timeout. It now fences again.
 

@@ -50,6 +50,34 @@ record ForkRepairer(
         });
     }
 
+    /**
+     * Treats {@code logBlock} as a further hub's history around the ascending {@code positions}. All three hubs may have joined the same
+     * two branches, and a till may have repeated a request on both.
+     */
+    CompletableFuture<?> repairJoin(Block logBlock, List<Long> positions) {
+        if (positions.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long afterPosition = positions.getFirst() - 1;
+        // The deletion must not take an operation that only a peer has.
+        return repairRange(logBlock.getStore(), afterPosition, positions.getLast())
+                .thenCompose(_ -> repairJoinAfter(logBlock, afterPosition, positions.getLast()));
+    }
+
+    private CompletableFuture<Void> repairJoinAfter(Block logBlock, long afterPosition, long lastPosition) {
+        if (afterPosition >= lastPosition) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Extent extent = storage.getExtents(logBlock.getStore(), afterPosition, lastPosition)
+                .getFirst()
+                .clipToRange(afterPosition, lastPosition);
+        return context.loop()
+                .runInBackground(() -> new ForkedRange(
+                        List.of(storage.readBlock(extent), logBlock), afterPosition, extent.lastPosition()))
+                .thenCompose(range -> resolveConflicts(extent.store(), range))
+                .thenCompose(_ -> repairJoinAfter(logBlock, extent.lastPosition(), lastPosition));
+    }
+
     /** The result ends with the shortest of the three blocks. */
     private CompletableFuture<ForkedRange> readBranches(Extent extent) {
         Stream<CompletableFuture<Block>> peerBlocks = context.id().getGroupMembers().stream()

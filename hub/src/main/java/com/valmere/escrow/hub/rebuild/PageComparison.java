@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +39,7 @@ final class PageComparison {
     private final IdentitySet prunedHistory = new IdentitySet();
     private final List<Identity> prunedIdentities = new ArrayList<>();
 
+    private final List<Long> conflictPositions;
     private long prunedPosition;
 
     /** Release 0.1.0 kept only each till's highest pruned sequence, which says nothing about a later position. */
@@ -62,6 +64,10 @@ final class PageComparison {
             }
         }
         page.operations().forEach(this::classifyOperation);
+        conflictPositions = archivedInRange.stream()
+                .filter(Predicate.not(new HashSet<>(page.operations())::contains))
+                .map(RecordedOperation::position)
+                .toList();
     }
 
     /** Returns the page's operations that the history lacks, in order. */
@@ -84,6 +90,11 @@ final class PageComparison {
     /** Returns the page's operations that cannot be compared, because pruned history may have held them. */
     List<Identity> getPrunedIdentities() {
         return prunedIdentities;
+    }
+
+    /** Returns the positions within the page at which the history has an operation that the page does not. */
+    List<Long> getConflictPositions() {
+        return conflictPositions;
     }
 
     /** Returns how many missing operations have an identity under which the history has another request. */

@@ -56,6 +56,12 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                 : 0;
     }
 
+    /** Returns the positions at which the history has another branch's operations before it continues with this log. */
+    Stream<Long> streamJoinedPositions() {
+        long sharedPosition = hasLastOperation() ? range.getLastOperation().getPosition() : 0;
+        return comparison.getConflictPositions().stream().filter(position -> position < sharedPosition);
+    }
+
     /** Returns whether the shard may have merged other operations than the history's, also where that is this log. */
     boolean needsEveryPage() {
         return range.getIsHistoryChanged()

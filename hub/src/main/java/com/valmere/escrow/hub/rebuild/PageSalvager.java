@@ -39,32 +39,30 @@ import org.jspecify.annotations.Nullable;
  */
 record PageSalvager(
         NodeContext context, StoreSessions sessions, ArchiveStorage storage, ArchiveComparer comparer, SkuCache skus) {
+    /** @param joinedPositions ascending; the history has another branch's operations there, and then continues with the log */
+    record Result(SalvagedPage page, List<Long> joinedPositions) {}
+
     /** @param recordsByShard in shard order, as is {@code commands} */
     private record Plan(
             List<List<MergeRecord>> recordsByShard,
             List<StageSalvage> commands,
             @Nullable Block block,
-            SalvagedPage result) {}
+            Result result) {}
 
     private interface Planner {
         Plan createPlan(ArchivedHistory history) throws IOException;
     }
 
-    CompletableFuture<SalvagedPage> salvagePage(int store, LogPage page) {
-        long pagePosition = DecodedPage.parseBlock(page).getLastPosition();
+    CompletableFuture<Result> salvagePage(int store, LogPage page) {
+
         return readMergedBranches(store)
                 .thenCompose(shards -> requireSameItems(page)
                         .thenCompose(_ ->
-                                runPlan(shards, history -> createPlan(DecodedPage.decodePage(page), shards, history))))
-                // The repair of a fork needs this log's evidence of what the shards have merged.
-                .thenCompose(result -> result.completeThrough() == pagePosition
-                        ? CompletableFuture.completedFuture(result)
-                        : comparer.detectFork(store)
-                                .thenApply(isForked -> isForked ? result.withCompleteThrough(pagePosition) : result));
+                                runPlan(shards, history -> createPlan(DecodedPage.decodePage(page), shards, history))));
     }
 
     /** Salvages one hub's operations at the conflicting positions of {@code range}, as if the history had none there. */
-    CompletableFuture<SalvagedPage> salvageBranch(DecodedPage page, ForkedRange range) {
+    CompletableFuture<Result> salvageBranch(DecodedPage page, ForkedRange range) {
         return readMergedBranches(page.header().getStore())
                 .thenCompose(shards ->
                         runPlan(shards, history -> createPlan(page, shards, range.excludeConflicts(history))));
@@ -167,17 +165,24 @@ record PageSalvager(
                 missing.isEmpty()
                         ? null
                         : encodeBlock(page.header().getStore(), history.getPosition(), cursor, appended),
-                new SalvagedPage(
-                        missing.size(),
-                        comparison.countReusedIdentities(),
-                        comparison.getPrunedIdentities(),
-                        page.source().getIsInDoubt()
-                                ? missing.stream()
-                                        .map(recorded -> recorded.request().identity())
-                                        .toList()
-                                : List.of(),
-                        page.header().getLastPosition(),
-                        findCompletePosition(page, allEvidence, history)));
+                new Result(
+                        new SalvagedPage(
+                                missing.size(),
+                                comparison.countReusedIdentities(),
+                                comparison.getPrunedIdentities(),
+                                page.source().getIsInDoubt()
+                                        ? missing.stream()
+                                                .map(recorded ->
+                                                        recorded.request().identity())
+                                                .toList()
+                                        : List.of(),
+                                page.header().getLastPosition(),
+                                findCompletePosition(page, allEvidence, history)),
+                        allEvidence.stream()
+                                .flatMap(PageEvidence::streamJoinedPositions)
+                                .distinct()
+                                .sorted()
+                                .toList()));
     }
 
     private static List<PageEvidence> listEvidence(DecodedPage page, PageComparison comparison, MergedBranches shard) {
@@ -229,7 +234,7 @@ record PageSalvager(
         return encoder.finish(position);
     }
 
-    private CompletableFuture<SalvagedPage> runPlan(List<MergedBranches> shards, Planner planner) {
+    private CompletableFuture<Result> runPlan(List<MergedBranches> shards, Planner planner) {
         int store = shards.getFirst().getSession().getStore();
         return requireSoleWriter(store)
                 .thenApply(_ -> new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE)))

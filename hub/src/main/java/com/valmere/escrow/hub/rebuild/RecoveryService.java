@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.OperationPositions;
 import com.valmere.escrow.hub.wire.RenderedResponse;
+import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.Futures;
@@ -35,6 +36,7 @@ public final class RecoveryService {
     private final StoreRebuilder rebuilder;
     private final PageSalvager salvager;
     private final ArchiveComparer comparer;
+    private final ForkRepairer repairer;
     private final OperationDeleter deleter;
     private final RecoveryEndpoints endpoints;
     private final Int2ObjectOpenHashMap<Step> runningStepByStore = new Int2ObjectOpenHashMap<>();
@@ -56,13 +58,14 @@ public final class RecoveryService {
         HistoryDigests digests = new HistoryDigests(storage);
         this.comparer = new ArchiveComparer(context, storage, digests, client);
         this.salvager = new PageSalvager(context, sessions, storage, comparer, skus);
+        this.repairer = new ForkRepairer(context, storage, downloader, comparer, sessions, salvager);
         this.rebuilder = new StoreRebuilder(
                 context,
                 sessions,
                 storage,
                 client,
                 digests,
-                new ForkRepairer(context, storage, downloader, comparer, sessions, salvager),
+                repairer,
                 new PendingLineBooker(context, ledger, storage, salvager));
         this.endpoints = new RecoveryEndpoints(client, context.shardCount());
     }
@@ -102,7 +105,21 @@ public final class RecoveryService {
 
     public CompletableFuture<RenderedResponse> salvagePage(HistoryRequest request) {
         LogPage page = request.getSalvagePage();
-        return runStep(DecodedPage.parseBlock(page).getStore(), request, store -> salvager.salvagePage(store, page));
+        return runStep(
+                DecodedPage.parseBlock(page).getStore(),
+                request,
+                store -> salvager.salvagePage(store, page).thenCompose(result -> finishPage(page, result)));
+    }
+
+    private CompletableFuture<SalvagedPage> finishPage(LogPage source, PageSalvager.Result result) {
+        Block block = DecodedPage.parseBlock(source);
+        SalvagedPage page = result.page();
+        // The repair of a fork needs every page's evidence of what the shards have merged.
+        return repairer.repairJoin(block, result.joinedPositions())
+                .thenCompose(_ -> page.completeThrough() == page.lastPosition()
+                        ? CompletableFuture.completedFuture(page)
+                        : comparer.detectFork(block.getStore())
+                                .thenApply(isForked -> isForked ? page.withoutSkip() : page));
     }
 
     /** Returns the archived position of {@code store}, once only a hub can add to this node's history of it. */

@@ -23,9 +23,9 @@ public record SalvagedPage(
         long completeThrough) {
     public static final SalvagedPage NONE = new SalvagedPage(0, 0, List.of(), List.of(), 0, 0);
 
-    SalvagedPage withCompleteThrough(long position) {
+    SalvagedPage withoutSkip() {
         return new SalvagedPage(
-                salvagedCount, reusedIdentityCount, prunedIdentities, inDoubtIdentities, lastPosition, position);
+                salvagedCount, reusedIdentityCount, prunedIdentities, inDoubtIdentities, lastPosition, lastPosition);
     }
 
     /** Returns the total of this page and a later one. */

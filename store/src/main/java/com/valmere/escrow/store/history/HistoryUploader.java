@@ -56,6 +56,9 @@ public final class HistoryUploader {
     private long lastAnnounceTimeMs;
     private boolean isVerified;
 
+    /** The highest position that this leader has verified or served. */
+    private long knownPosition;
+
     /**
      * @param continuesHistory says whether the log continues the archive; after each start, nothing is uploaded until it does
      * @param onArchived gets, while started, each higher position that two hubs have fsynced
@@ -137,6 +140,7 @@ public final class HistoryUploader {
                     && Objects.equals(announceTimer, requestingTimer)
                     && continuesHistory.test(response.getHistoryEnd())) {
                 isVerified = true;
+                knownPosition = response.getHistoryEnd().getPosition();
                 announceIfDue();
             }
         });
@@ -172,6 +176,14 @@ public final class HistoryUploader {
 
     private CompletableFuture<ArchiveResponse> serveFetch(NodeId sender, ArchiveRequest request) {
         Fetch fetch = request.getFetch();
+        // The gateway has fetched history from a peer that it could not reach before, which may be another branch.
+        if (announceTimer != null
+                && isVerified
+                && sender.equals(announcedGateway)
+                && fetch.getAfterPosition() > knownPosition) {
+            isVerified = false;
+            verifyHistoryEnd();
+        }
         if (announceTimer == null
                 || !isVerified
                 || !sender.equals(announcedGateway)
@@ -184,6 +196,7 @@ public final class HistoryUploader {
         stallDetector.recordFetch(fetch);
         long startTimeMs = context.loop().getMonotonicTimeMs();
         return getBlock(fetch.getAfterPosition()).thenApply(block -> {
+            knownPosition = Math.max(knownPosition, block.getLastPosition());
             Chunk chunk = block.createChunk(fetch, context.loop().getMonotonicTimeMs() - startTimeMs);
             return ArchiveResponse.newBuilder().setChunk(chunk).build();
         });

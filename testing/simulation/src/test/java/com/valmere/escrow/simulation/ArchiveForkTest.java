@@ -7,6 +7,7 @@ import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -136,6 +137,44 @@ class ArchiveForkTest extends SalvageFixture {
         salvageStore();
 
         assertRecovered(SALE_COUNT_ABOVE_ONE_PAGE + 11);
+    }
+
+    @Test
+    void saleThatEveryHubListsOnBothJoinedBranchesCountsOnce() throws IOException {
+        Request sale = createSale(1);
+        SimulatedNetwork.Cut reportFilter = forkUnreported(listFirstHubNodes(), () -> client.await(sale), () -> {
+            sellItems(1, 10);
+            client.await(sale);
+        });
+        deleteArchives(listOtherHubNodes());
+        reportFilter.heal();
+        assertThat(listArchivedSequences()).containsExactly(1L, 1L);
+
+        salvageStore();
+
+        assertRecovered(11);
+    }
+
+    @Test
+    void oldCopyUploadsNothingAfterItsGatewayHasFetchedTheOtherBranch() throws IOException {
+        blockReports();
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        sellItems(1, 1);
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(listOtherHubNodes());
+        STORE_NODES.forEach(this::destroyNode);
+        deleteArchives(listFirstHubNodes());
+        restoreBackups(STORE_NODES, backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        archiveFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        client.send(createSale(10), _ -> {});
+        sellItems(1, 100);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listArchivedSequences()).containsExactly(1L);
+        assertThat(listFindings()).containsExactly("store 1 runs from an old copy of its disks");
     }
 
     @Test
