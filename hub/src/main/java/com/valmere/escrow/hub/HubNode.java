@@ -62,8 +62,8 @@ public final class HubNode implements Node {
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
         SessionService sessions = new SessionService(context, ledger, replica, submitter);
         ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
-        LedgerServer server =
-                new LedgerServer(ledger, replica, submitter, sessions::listLinks, allowances::getLastChangeIndex);
+        LedgerServer server = new LedgerServer(
+                context, ledger, replica, submitter, sessions::listLinks, allowances::getLastChangeIndex);
         this.router = new LedgerRouter(context, leaders, server);
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();

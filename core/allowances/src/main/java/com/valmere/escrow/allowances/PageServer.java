@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.allowances.wire.AllowanceMessage;
 import com.valmere.escrow.allowances.wire.PageRequest;
+import com.valmere.escrow.allowances.wire.PageResponse;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 final class PageServer {
     /** A client has one response in flight, so this bounds what a transfer queues on a link. */
     private static final int MAX_RESPONSE_SIZE_BYTES = 256 << 10;
+
+    /** Directives overtake pages only between two messages. This is 90 ms at 3 Mbit/s. */
+    private static final int MESSAGE_SIZE_BYTES = 32 << 10;
 
     /** 2.5 Gbit/s for all nodes of a hub together, which sends 12 million allowances to 600 stores in under 30 s. */
     private static final long HUB_BYTES_PER_MS = 312_500;
@@ -90,28 +94,46 @@ final class PageServer {
 
     /** Returns the size of the pages sent. Without any, a long poll waits for the next. */
     private int sendPages(NodeId client, PageRequest request) {
-        AllowanceMessage.Builder message = AllowanceMessage.newBuilder();
+        boolean isCurrentClient = request.getMaxPageVersion() >= Page.VERSION;
+        PageResponse.Builder part = PageResponse.newBuilder();
         int sizeBytes = 0;
+        int sentSizeBytes = 0;
         for (PageRequest.ShardCursor requested : request.getCursorsList()) {
+            int shard = requested.getShard();
             Cursor cursor = new Cursor(
                     requested.getLedgerIndex(), requested.getAfterKey(), requested.getIsFull(), Long.MAX_VALUE);
-            List<ByteString> frames = shards.get(requested.getShard() - 1)
-                    .readNextFrames(
-                            cursor, MAX_RESPONSE_SIZE_BYTES - sizeBytes, request.getMaxPageVersion() >= Page.VERSION);
-            if (!frames.isEmpty()) {
-                message.getResponseBuilder()
-                        .addShardsBuilder()
-                        .setShard(requested.getShard())
-                        .addAllFrames(frames);
-                sizeBytes += frames.stream().mapToInt(ByteString::size).sum();
+            PageResponse.ShardPages.Builder pages = null;
+            for (ByteString frame : shards.get(shard - 1)
+                    .readNextFrames(cursor, MAX_RESPONSE_SIZE_BYTES - sizeBytes, isCurrentClient)) {
+                if (isCurrentClient && sizeBytes - sentSizeBytes >= MESSAGE_SIZE_BYTES) {
+                    sendResponse(client, part.setIsContinued(true));
+                    part.clear();
+                    pages = null;
+                    sentSizeBytes = sizeBytes;
+                }
+                if (pages == null) {
+                    pages = part.addShardsBuilder().setShard(shard);
+                }
+                pages.addFrames(frame);
+                sizeBytes += frame.size();
             }
         }
         if (sizeBytes > 0) {
-            message.getResponseBuilder().setHasMore(sizeBytes >= MAX_RESPONSE_SIZE_BYTES);
-            context.network().send(client, Channel.ALLOWANCES, message.build().toByteString());
+            sendResponse(client, part.setHasMore(sizeBytes >= MAX_RESPONSE_SIZE_BYTES));
         } else if (request.getIsLongPoll()) {
             longPolls.put(client, request);
         }
         return sizeBytes;
+    }
+
+    private void sendResponse(NodeId client, PageResponse.Builder response) {
+        context.network()
+                .send(
+                        client,
+                        Channel.ALLOWANCES,
+                        AllowanceMessage.newBuilder()
+                                .setResponse(response)
+                                .build()
+                                .toByteString());
     }
 }

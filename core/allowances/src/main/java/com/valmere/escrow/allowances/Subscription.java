@@ -9,6 +9,7 @@ import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.TaskQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class Subscription {
     /** How long a store lets changes accumulate at its gateway, which bounds its nodes' wake-ups and writes. */
     public static final long STORE_LINK_PAUSE_MS = 1_000;
 
+    /** The parts of one response. Further ones are dropped, which bounds the memory while a disk hangs. */
+    private static final int MAX_WAITING_MESSAGE_COUNT = 8;
+
     /** {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives. */
     public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
 
@@ -36,8 +40,8 @@ public final class Subscription {
     private final int firstShard;
     private final int lastShard;
     private final Supplier<Sources> sources;
+    private final TaskQueue messageWrites = new TaskQueue(1);
     private EventLoop.Timer timer;
-    private boolean isWriting;
 
     Subscription(
             NodeContext context, AllowanceReplica replica, int firstShard, int lastShard, Supplier<Sources> sources) {
@@ -61,7 +65,7 @@ public final class Subscription {
     void handleResponse(NodeId server, PageResponse response) throws InvalidProtocolBufferException {
         Map<Integer, List<Page>> pagesByShard = new LinkedHashMap<>();
         for (PageResponse.ShardPages shardPages : response.getShardsList()) {
-            if (!isWriting && shardPages.getShard() >= firstShard && shardPages.getShard() <= lastShard) {
+            if (shardPages.getShard() >= firstShard && shardPages.getShard() <= lastShard) {
                 List<Page> pages = new ArrayList<>();
                 for (ByteString frame : shardPages.getFramesList()) {
                     pages.add(Page.parse(frame));
@@ -72,20 +76,27 @@ public final class Subscription {
         if (pagesByShard.isEmpty()) {
             return;
         }
-        isWriting = true;
+        messageWrites
+                .submitUnlessFull(MAX_WAITING_MESSAGE_COUNT, () -> appendPages(pagesByShard))
+                .thenAccept(hasAdvanced -> {
+                    if (hasAdvanced && response.getIsContinued()) {
+                        setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
+                    } else if (hasAdvanced) {
+                        replica.answerLongPolls();
+                        requestNextPages(server, response.getHasMore());
+                    }
+                });
+    }
+
+    /** Completes with whether any page was new. */
+    private CompletableFuture<Boolean> appendPages(Map<Integer, List<Page>> pagesByShard) {
         CompletableFuture<Boolean> writes = CompletableFuture.completedFuture(false);
         for (Map.Entry<Integer, List<Page>> entry : pagesByShard.entrySet()) {
             writes = writes.thenCompose(hasAdvanced -> replica.getShard(entry.getKey())
                     .append(entry.getValue())
                     .thenApply(hasShardAdvanced -> hasAdvanced || hasShardAdvanced));
         }
-        writes.thenAccept(hasAdvanced -> {
-            isWriting = false;
-            if (hasAdvanced) {
-                replica.answerLongPolls();
-                requestNextPages(server, response.getHasMore());
-            }
-        });
+        return writes;
     }
 
     private void requestNextPages(NodeId server, boolean hasMore) {

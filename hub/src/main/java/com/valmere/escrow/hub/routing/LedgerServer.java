@@ -1,12 +1,15 @@
 package com.valmere.escrow.hub.routing;
 
 import com.valmere.escrow.hub.ledger.Ledger;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerRequest;
 import com.valmere.escrow.hub.wire.LedgerResponse;
 import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.replication.Replica;
+import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -20,11 +23,13 @@ public final class LedgerServer {
     private final Ledger ledger;
     private final Replica<?> replica;
     private final CommandSubmitter submitter;
+    private final ItemImportPacer itemImports;
     private final Supplier<LinkList.Builder> links;
     private final LongSupplier allowanceChangeIndex;
     private CompletableFuture<?> handover = CompletableFuture.completedFuture(null);
 
     public LedgerServer(
+            NodeContext context,
             Ledger ledger,
             Replica<?> replica,
             CommandSubmitter submitter,
@@ -33,6 +38,7 @@ public final class LedgerServer {
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
+        this.itemImports = new ItemImportPacer(context);
         this.links = links;
         this.allowanceChangeIndex = allowanceChangeIndex;
     }
@@ -48,8 +54,7 @@ public final class LedgerServer {
         }
         return switch (request.getKindCase()) {
             case COMMAND ->
-                submitter
-                        .submit(request.getCommand())
+                submitCommand(request.getCommand())
                         .thenApply(result -> LedgerResponse.newBuilder()
                                 .setCommandResult(result)
                                 .build());
@@ -62,6 +67,12 @@ public final class LedgerServer {
             case LIST_LINKS -> replica.awaitReadBarrier().thenApply(_ -> listLinks());
             case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
         };
+    }
+
+    private CompletableFuture<CommandResult> submitCommand(LedgerCommand command) {
+        return command.hasImportItems()
+                ? itemImports.submitInTurn(() -> submitter.submit(command))
+                : submitter.submit(command);
     }
 
     private LedgerResponse listLinks() {

@@ -12,6 +12,7 @@ import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** A catalog import reaches store 1 over a slow link. */
 class SlowLinkTest extends ChainFixture {
@@ -103,6 +105,31 @@ class SlowLinkTest extends ChainFixture {
                         .required("skus"))
                 .hasSize(1);
         assertThat(countItems()).isLessThan(rows.size());
+    }
+
+    @Test
+    void borrowsSucceedThroughoutALargeImport() {
+        slowDownLink(3_000, 20);
+        RandomGenerator random = simulator.createRandom();
+        for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+            List<?> rows = random.longs(20_000, 1_000_000_000_000L, 10_000_000_000_000L)
+                    .mapToObj(number -> Map.of(
+                            "sku", Long.toString(number), "name", "", "unit", "each", "stock", 0, "verbatim", true))
+                    .toList();
+            simulator
+                    .getHost(HUB_NODES.getFirst())
+                    .sendRequest(
+                            "POST",
+                            "/v1/imports/products",
+                            Map.of(),
+                            Json.MAPPER.writeValueAsBytes(Map.of("rows", rows)));
+        }
+        simulator.runFor(1_000);
+
+        JsonNode receipt = sellItems(1, 4_000);
+
+        assertThat(receipt.required("mode").asString()).isEqualTo("connected");
+        assertThat(countItems()).isBetween(10_000, 150_000);
     }
 
     private void slowDownLink(int rateKbit, int roundTripMs) {

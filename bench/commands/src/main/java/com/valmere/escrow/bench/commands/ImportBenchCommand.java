@@ -2,6 +2,7 @@ package com.valmere.escrow.bench.commands;
 
 import com.valmere.escrow.bench.chain.Chain;
 import com.valmere.escrow.bench.chain.NewCatalog;
+import com.valmere.escrow.bench.chain.ProcessChain;
 import com.valmere.escrow.bench.scenario.Figures;
 import com.valmere.escrow.bench.scenario.ImportScenario;
 import com.valmere.escrow.cli.Converters;
@@ -50,9 +51,11 @@ final class ImportBenchCommand extends ScenarioCommand {
 
     @Override
     Figures runScenario() throws IOException {
-        try (Chain chain = selection.openChain(storeCount)) {
+        try (ProcessChain chain = selection.openChain(storeCount);
+                Chain importChain = new ProcessChain(
+                        chain.getDirectory().root(), chain.getClients().size())) {
             NewCatalog catalog = new NewCatalog(chain.getStoreCount(), newItemCount, newAccountCount, 1);
-            return new ImportScenario(chain, traffic.createSettings(chain), this::printProgress)
+            return new ImportScenario(chain, importChain, traffic.createSettings(chain), this::printProgress)
                     .run(catalog, time.warmup, time.duration);
         }
     }

@@ -72,7 +72,8 @@ final class EmulatedSubscription {
             }
         }
         if (!Arrays.equals(cursors, oldCursors)) {
-            scheduleRequest(response.getHasMore() ? 0 : Subscription.STORE_LINK_PAUSE_MS);
+            long pauseMs = response.getHasMore() ? 0 : Subscription.STORE_LINK_PAUSE_MS;
+            scheduleRequest(response.getIsContinued() ? Subscription.RETRY_INTERVAL_MS : pauseMs);
         }
     }
 

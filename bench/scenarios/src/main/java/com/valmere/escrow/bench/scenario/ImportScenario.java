@@ -23,6 +23,7 @@ public final class ImportScenario {
 
     private static final Duration LOAD_LEAD_TIME = Duration.ofSeconds(2);
 
+    private final Chain tillChain;
     private final Chain chain;
     private final TrafficSettings settings;
     private final Consumer<String> progress;
@@ -32,7 +33,9 @@ public final class ImportScenario {
     private final CompletableFuture<Void> lastLoadStart = new CompletableFuture<>();
     private volatile boolean isFinished;
 
-    public ImportScenario(Chain chain, TrafficSettings settings, Consumer<String> progress) {
+    /** Both chains are the same deployment. If they shared their threads, building a batch of rows would delay the tills. */
+    public ImportScenario(Chain tillChain, Chain chain, TrafficSettings settings, Consumer<String> progress) {
+        this.tillChain = tillChain;
         this.chain = chain;
         this.settings = settings;
         this.progress = progress;
@@ -43,7 +46,7 @@ public final class ImportScenario {
     public Figures run(NewCatalog catalog, Duration warmup, Duration calmDuration) throws IOException {
         Traffic traffic = settings.createStockedTraffic(
                 OperationMix.SALES_ONLY, warmup.plus(calmDuration).plus(NewCatalog.EXPECTED_DURATION));
-        CheckedRun run = CheckedRun.importAndStart(chain, traffic, progress);
+        CheckedRun run = CheckedRun.importAndStart(tillChain, traffic, progress);
         Restocking restocking = new Restocking(chain, catalog.getProducts());
         startLoads(run, chain.getTimeNs() + LOAD_LEAD_TIME.toNanos());
         chain.sleep(LOAD_LEAD_TIME.plus(warmup));

@@ -65,7 +65,7 @@ class SimulatedScenarioTest {
 
     @Test
     void importsAndDeliveriesEndNoLease() throws IOException {
-        Figures figures = new ImportScenario(chain, SETTINGS, _ -> {})
+        Figures figures = new ImportScenario(chain, chain, SETTINGS, _ -> {})
                 .run(new NewCatalog(STORE_COUNT, 3_000, 20_000, 1), Duration.ZERO, Duration.ofSeconds(1));
 
         assertThat(figures.getErrors().getDescriptions()).isEmpty();
