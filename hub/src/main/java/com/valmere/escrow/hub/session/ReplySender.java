@@ -114,9 +114,10 @@ final class ReplySender {
 
     void resendIfOverdue(StoreLink link, long nowMs) {
         boolean isInTransit = link.window.isOldestBatchInTransit();
-        long timeoutMs = !isInTransit && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
-                ? context.timeouts().reportIntervalMs()
-                : context.timeouts().sessionTimeoutMs() / 2;
+        long timeoutMs =
+                !link.window.isNewestBatchInTransit() && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
+                        ? context.timeouts().reportIntervalMs()
+                        : context.timeouts().sessionTimeoutMs() / 2;
         if (!link.isBorrowing(nowMs) && link.sentAwaitedDirective <= link.window.getAppliedDirective()) {
             // The acknowledgement waits for the store's next report.
             timeoutMs += context.timeouts().reportIntervalMs();
