@@ -198,6 +198,8 @@
             <version>3.10.3</version>
             <configuration>
               <protocVersion>${protobuf.version}</protocVersion>
+              <!-- The plugin never deletes a class, so those that another release generated must lie elsewhere. -->
+              <outputDirectory>${project.build.directory}/generated-sources/protobuf-${project.version}</outputDirectory>
               <importPaths>
                 <importPath>${maven.multiModuleProjectDirectory}/core/protocol/src/main/protobuf</importPath>
               </importPaths>
