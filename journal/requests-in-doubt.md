@@ -35,6 +35,11 @@ longer than the retention, and the node's restart had already truncated its own 
 fork, keeps exact outcomes and needs no second path. It costs a full refill, and a scan of the event files. The node compares
 without a replay, which would need a second state in its heap.
 
+## An incomplete download
+
+One disaster seed of 400 lost three operations that only `snapshot-download/` held: a promoted node was rolled back while its
+peers fetched its snapshot. Nothing read that directory. Its event files are now preserved like a damaged log.
+
 ## The audit and a stopped store
 
 Failing would break the released contract, under which a stopped store exits 0. A stopped store also only delays its sales, as a

@@ -96,7 +96,8 @@ public record Diagnosis(
     private static String describePreservedLog(NodeId node, PreservedLogs.Description log) {
         return switch (log.cause()) {
             case FORK -> "has forked, and " + node + " preserves the other branch as " + log.name();
-            case DAMAGE -> "may lack operations of the damaged log that " + node + " preserves as " + log.name();
+            case DAMAGE ->
+                "may lack operations of the incomplete or damaged log that " + node + " preserves as " + log.name();
             case TRUNCATION ->
                 "lacks requests that may have been acknowledged, which " + node + " preserves as " + log.name();
         };

@@ -51,7 +51,7 @@ public final class StoppedDirectories implements Closeable {
         if (owner == null || owner.role() != NodeId.Role.STORE) {
             throw new IOException(dataDirectory + " is not the data directory of a store node");
         }
-        PreservedDirectories preserved = new PreservedDirectories(disk);
+        PreservedDirectories preserved = PreservedDirectories.ofStoppedCopy(disk);
         for (String name : preserved.listNames()) {
             Path source = dataDirectory.resolve(PreservedDirectories.DIRECTORY, name);
             logs.add(new StoppedLog(

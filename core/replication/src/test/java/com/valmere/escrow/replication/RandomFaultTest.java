@@ -69,7 +69,10 @@ class RandomFaultTest {
     }
 
     private static void assertNoForkWasReported(Member member) {
-        assertThat(member.getDisk().listAllPaths()).noneMatch(path -> path.startsWith(PreservedDirectories.DIRECTORY));
+        assertThat(member.getDisk().listAllPaths())
+                .filteredOn(path -> path.startsWith(PreservedDirectories.DIRECTORY))
+                .map(path -> path.split("[/.]", -1)[1])
+                .noneMatch(PreservedDirectories::isFork);
     }
 
     private void runClient() {

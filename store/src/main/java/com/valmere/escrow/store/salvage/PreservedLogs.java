@@ -90,7 +90,7 @@ public final class PreservedLogs {
         List<Description> logs = new ArrayList<>();
         try {
             for (String name : directories.listNames()) {
-                logs.add(describeLog(name, PreservedDirectories.hasDamagedLog(name) ? Cause.DAMAGE : Cause.FORK));
+                logs.add(describeLog(name, PreservedDirectories.isFork(name) ? Cause.FORK : Cause.DAMAGE));
             }
             truncatedEntries.listNames().forEach(name -> logs.add(describeLog(name, Cause.TRUNCATION)));
         } catch (IOException e) {

@@ -130,7 +130,7 @@ final class Repairs {
         for (SimulatedDisk detached : disks.getDetachedDisks(store)) {
             // A replay writes.
             Disk disk = detached.copy();
-            PreservedDirectories preserved = new PreservedDirectories(disk);
+            PreservedDirectories preserved = PreservedDirectories.ofStoppedCopy(disk);
             for (String name : preserved.listNames()) {
                 directories.add(preserved.openDirectory(name));
             }

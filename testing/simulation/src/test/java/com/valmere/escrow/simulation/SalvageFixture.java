@@ -6,6 +6,7 @@ import com.valmere.escrow.admin.salvage.Diagnosis;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.DiskFiles;
 import com.valmere.escrow.runtime.NodeId;
@@ -60,7 +61,7 @@ abstract class SalvageFixture extends ChainFixture {
                 .toList();
     }
 
-    static StoppedLog readLog(String name, SimulatedDisk disk) {
+    static StoppedLog readLog(String name, Disk disk) {
         try {
             return new StoppedLog(
                     name,

@@ -9,8 +9,9 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * The histories that a node has abandoned because they had forked from its group's, or because their log was damaged. Each is
- * laid out like a data directory. The replica never deletes one. Blocking and thread-safe.
+ * The histories that a node has abandoned because they had forked from its group's, because their log was damaged, or
+ * because their download was not completed. Each is laid out like a data directory. The replica never deletes one.
+ * Blocking and thread-safe.
  *
  * <p>An empty file beside each directory says whether it is pending or complete.
  */
@@ -18,6 +19,7 @@ public final class PreservedDirectories {
     public static final String DIRECTORY = "preserved";
 
     private static final String DAMAGED_SUFFIX = "-damaged";
+    private static final String DOWNLOAD_SUFFIX = "-download";
     private static final String PENDING_SUFFIX = ".pending";
     private static final String COMPLETE_SUFFIX = ".complete";
     private static final List<String> SUBDIRECTORIES = List.of(
@@ -35,6 +37,14 @@ public final class PreservedDirectories {
         this.parent = dataDirectory.openDirectory(DIRECTORY);
     }
 
+    /** Changes {@code copy}, from which no node will run, so that it lists every history besides its own. */
+    public static PreservedDirectories ofStoppedCopy(Disk copy) throws IOException {
+        PreservedDirectories directories = new PreservedDirectories(copy);
+        directories.completePendingMove();
+        directories.preserveDownload(0);
+        return directories;
+    }
+
     /** Returns the names of the complete directories. A name starts with the wall time of the move, in milliseconds. */
     public List<String> listNames() throws IOException {
         return listNamesWithSuffix(COMPLETE_SUFFIX);
@@ -47,8 +57,9 @@ public final class PreservedDirectories {
         return parent.openDirectory(name);
     }
 
-    public static boolean hasDamagedLog(String name) {
-        return name.endsWith(DAMAGED_SUFFIX);
+    /** Returns false for a directory that was preserved only because it may have forked. */
+    public static boolean isFork(String name) {
+        return !name.endsWith(DAMAGED_SUFFIX) && !name.endsWith(DOWNLOAD_SUFFIX);
     }
 
     /** Deletes a directory whose commands have been recovered. */
@@ -64,7 +75,17 @@ public final class PreservedDirectories {
 
     /** Moves the log, the snapshot and the state files to a new directory. Nothing may write to them meanwhile. */
     public void preserveData(long wallTimeMs) throws IOException {
-        String suffix = RaftLog.hasQuarantinedFiles(dataDirectory) ? DAMAGED_SUFFIX : "";
+        moveToNewDirectory(wallTimeMs, RaftLog.hasQuarantinedFiles(dataDirectory) ? DAMAGED_SUFFIX : "");
+    }
+
+    /** Moves the state files of an incomplete snapshot download, if any, to a new directory. */
+    public void preserveDownload(long wallTimeMs) throws IOException {
+        if (new SnapshotStore(dataDirectory).hasIncompleteDownload()) {
+            moveToNewDirectory(wallTimeMs, DOWNLOAD_SUFFIX);
+        }
+    }
+
+    private void moveToNewDirectory(long wallTimeMs, String suffix) throws IOException {
         long number = wallTimeMs;
         while (parent.exists(number + suffix + COMPLETE_SUFFIX)) {
             number++;
@@ -74,12 +95,18 @@ public final class PreservedDirectories {
         completePendingMove();
     }
 
-    /** Finishes a {@link #preserveData} that a crash has interrupted. Call it before the log is opened. */
+    /** Finishes a move that a crash has interrupted. Call it before the log is opened. */
     public void completePendingMove() throws IOException {
         for (String name : listNamesWithSuffix(PENDING_SUFFIX)) {
             Disk target = parent.openDirectory(name);
-            for (String subdirectory : SUBDIRECTORIES) {
-                Directories.moveFiles(dataDirectory.openDirectory(subdirectory), target.openDirectory(subdirectory));
+            if (name.endsWith(DOWNLOAD_SUFFIX)) {
+                new SnapshotStore(dataDirectory)
+                        .moveDownloadedStateFiles(target.openDirectory(Replica.STATE_DIRECTORY));
+            } else {
+                for (String subdirectory : SUBDIRECTORIES) {
+                    Directories.moveFiles(
+                            dataDirectory.openDirectory(subdirectory), target.openDirectory(subdirectory));
+                }
             }
             parent.move(name + PENDING_SUFFIX, parent, name + COMPLETE_SUFFIX);
             parent.syncDirectory();

@@ -210,6 +210,9 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         progressMonitor.recordCommitIndex(log.getCommitIndex(), consensus != null && consensus.isCurrent());
         gate.checkProgress();
         updateLeadership();
+        if (isReady) {
+            state.abandonStaleDownload();
+        }
         readBarriers.releaseBarriers();
     }
 

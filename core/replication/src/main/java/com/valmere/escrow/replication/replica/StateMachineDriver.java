@@ -4,6 +4,7 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.gate.ForkDetector;
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
@@ -65,6 +66,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     private boolean isUsable;
     private boolean isCorrupt;
     private boolean isDownloading;
+    private boolean mayHaveDownloadFiles = true;
     private int restoreCount;
     private int repairAttemptCount;
 
@@ -164,7 +166,8 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
             return;
         }
         isDownloading = true;
-        SnapshotDownload.downloadSnapshot(context.loop(), rpc, store, source, minIndex)
+        mayHaveDownloadFiles = true;
+        SnapshotDownload.downloadSnapshot(context.loop(), rpc, store, source, minIndex, this::abandonDownload)
                 .whenComplete((manifest, failure) -> {
                     if (failure == null) {
                         IoTask.runOrHalt(context.loop(), () -> finishDownload(source, manifest));
@@ -175,6 +178,14 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
                         context.loop().schedule(settings.heartbeatIntervalMs(), () -> endDownload(null));
                     }
                 });
+    }
+
+    /** Call it while the node is current, and therefore needs no snapshot. */
+    void abandonStaleDownload() throws IOException {
+        if (mayHaveDownloadFiles && !isDownloading) {
+            mayHaveDownloadFiles = false;
+            abandonDownload();
+        }
     }
 
     @Override
@@ -266,6 +277,15 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
                 startRepair();
             }
         }));
+    }
+
+    /** If its source was rolled back, a store's incomplete download holds the only copy of its events. */
+    private void abandonDownload() throws IOException {
+        if (context.id().role() == NodeId.Role.STORE && store.hasIncompleteDownload()) {
+            new PreservedDirectories(context.disk())
+                    .preserveDownload(context.loop().getWallTimeMs());
+            store.deleteDownload();
+        }
     }
 
     private void markCorrupt(CorruptStateException cause) {

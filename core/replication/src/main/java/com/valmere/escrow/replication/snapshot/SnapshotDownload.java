@@ -47,17 +47,25 @@ public final class SnapshotDownload {
         this.target = target;
     }
 
-    /** Completes when every file is synced. Fails with {@link UnavailableException} if {@code source} does. */
+    /**
+     * Completes when every file is synced. Fails with {@link UnavailableException} if {@code source} does.
+     *
+     * @param beforeOverwrite runs first, unless the snapshot extends that of the earlier attempt
+     */
     public static CompletableFuture<SnapshotManifest> downloadSnapshot(
             EventLoop loop,
             Rpc<SnapshotRequest, SnapshotResponse> rpc,
             SnapshotStore store,
             NodeId source,
-            long minIndex) {
+            long minIndex,
+            IoTask beforeOverwrite) {
         SnapshotRequest request =
                 SnapshotRequest.newBuilder().setMinIndex(minIndex).build();
         return rpc.call(source, request, REQUEST_TIMEOUT_MS).thenCompose(response -> {
             try {
+                if (!store.extendsDownload(response.getManifest())) {
+                    beforeOverwrite.run();
+                }
                 SnapshotDownload download =
                         new SnapshotDownload(loop, rpc, source, store.openDownload(response.getManifest()));
                 download.openLocalFiles(store);

@@ -6,6 +6,7 @@ import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.io.MessageFiles;
+import com.valmere.escrow.replication.log.Lineage;
 import com.valmere.escrow.replication.wire.SnapshotFile;
 import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.runtime.Disk;
@@ -16,6 +17,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class SnapshotStore {
     public static final String QUARANTINE_DIRECTORY = "state-corrupt";
 
     private static final String MANIFEST_FILE = "manifest";
+    private static final String EXPECTED_MANIFEST_FILE = "expected-manifest";
     private static final String IMAGE_SUFFIX = ".zst";
 
     private final Disk directory;
@@ -136,6 +139,26 @@ public final class SnapshotStore {
         MessageFiles.writeMessage(downloadDirectory, MANIFEST_FILE, downloaded);
     }
 
+    public boolean hasIncompleteDownload() throws IOException {
+        return !downloadDirectory.exists(MANIFEST_FILE)
+                && !downloadStateDirectory.listFiles().isEmpty();
+    }
+
+    /** Returns whether {@code next} includes every command of the snapshot that was being downloaded. */
+    public boolean extendsDownload(SnapshotManifest next) throws IOException {
+        SnapshotManifest previous =
+                MessageFiles.readMessage(downloadDirectory, EXPECTED_MANIFEST_FILE, SnapshotManifest.parser());
+        return previous != null
+                && previous.getIndex() <= next.getIndex()
+                && Objects.equals(
+                        Lineage.findRange(previous.getLineageList(), previous.getIndex()),
+                        Lineage.findRange(next.getLineageList(), previous.getIndex()));
+    }
+
+    public void moveDownloadedStateFiles(Disk target) throws IOException {
+        Directories.moveFiles(downloadStateDirectory, target);
+    }
+
     public void deleteDownload() throws IOException {
         Directories.deleteFiles(downloadDirectory, _ -> true);
         Directories.deleteFiles(downloadStateDirectory, _ -> true);
@@ -181,6 +204,7 @@ public final class SnapshotStore {
     /** Opens the download's files, which keep what an earlier attempt has written. */
     OpenSnapshot openDownload(SnapshotManifest expected) throws IOException {
         deleteOtherImages(downloadDirectory, expected);
+        MessageFiles.writeMessage(downloadDirectory, EXPECTED_MANIFEST_FILE, expected);
         return new OpenSnapshot(expected, downloadDirectory, downloadStateDirectory);
     }
 
