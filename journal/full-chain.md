@@ -69,3 +69,14 @@ available, so each had 38 store processes in place of 30.
   ingest on the same VMs, and a killed leader.
 - During the import many sessions expired with a directive unanswered for 5 s, and started the catalogue again. Whether
   the denser VMs or the smaller window caused that was not isolated.
+
+## Commits of the published 0.1.0 figures
+
+| Figures in docs/performance.md | Commit |
+|---|---|
+| The full chain: peak, flap, the flash sale with a cut, and both storms | `3600081` |
+| The full chain's flash sale with nothing cut | `a8ff8c7` |
+| The storm of 338 stores; scaling at 18 and 180 stores | `5b90364`, which never ran on the full chain |
+| Storm time over 2, 4 and 8 shards | Before `5b90364` |
+| Headroom: the three-day cut; the other two rows | `0e6d46e`; `e83baf1` |
+| A store leader's failover; a follower's restart | `f05c6f3`; `9b45fbd` |

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
-**Problem.** The other tests share their authors' reading of the design. This checker was written from the promises and the
-user documentation only.
+**Problem.** The other tests share the reading of the design of the models that wrote the code. A model wrote this
+checker from the promises and the user documentation only.
 
 **A model with interval bounds, not a linearizability search.** Every write has an identity and is resent until its outcome
 is known, so the final ledger is exactly computable. For a read or a spend in mid-run, each change has a time before which it
@@ -65,3 +65,17 @@ acknowledged operation was in the history once. Seven of them failed on other ch
 | After a restore of the hubs, the feed repeats salvaged operations under new ids. | 17, 21, 23, 24 |
 
 All three are fixed: seeds 11 and 17 pass.
+
+## Results during the development of 0.2.0
+
+Three `local` runs, each on an 8-core VM, four `local --disasters` runs (seeds 11, 17, 31 and 33, with
+`--stores 2 --shards 2 --tills 2 --duration-s 200`) and one `remote` run on ten machines had no violation. They preceded the last changes to
+salvage, failover and the ledger. The remote run had 55,355 accepted operations, under two partitions, three power losses (one of all stores'
+hosts at once, during a cut), a paused hub, a slow disk and a slow, lossy link.
+
+| Checked facts | P1 | P2 | P3 | P4 | P5 | S3 |
+|---|---|---|---|---|---|---|
+| The three `local` runs | 863,234 | 174,876 | 7,251 | 31,798 | 60,441 | 180 |
+| The `remote` run | 397,333 | 81,643 | 2,346 | 12,866 | 16,270 | 63 |
+
+Clock jumps last ran on separate machines at commit `d74255d`, before release 0.1.0.

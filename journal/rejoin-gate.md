@@ -51,7 +51,7 @@ formatted and none has ever begun a term. Three *empty* directories never form a
 The last one survived, so `storesAVoteBeforeItIsSent` was added. The two checks cover for each other in nearly every random
 history; only the constructed cases tell them apart.
 
-## Review of the rollback test
+## A model's review of the rollback test
 
 `detectsARollbackThatOnlyAPeerHasWitnessed` failed during the work on the commit path, and d1a82e9 changed it to roll back a
 follower instead of the leader. A model that had not written it reviewed it, and found the replacement **not as strict**: it is a different case, and

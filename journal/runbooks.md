@@ -8,7 +8,7 @@ a procedure, and not that the page's commands do it.
 | Java equivalents on a local cluster | Passed, with every fault below present |
 | The page's blocks in Bash | About 80 JVM starts at 2 to 3 s of CPU each, by estimate: a third of the test command's time on two cores |
 | **The page's lines, with `escrow` run in the test's JVM**, and a loopback address and a directory for each host | Chosen. It skips the lines that need root, and replaces `systemctl`. |
-| systemd in a container | Needs root and a Debian root file system. Run by hand. |
+| systemd in a container | Needs root and a Debian root file system. Run outside the test suite. |
 
 ## What running them found
 
@@ -25,7 +25,7 @@ store that is retired by force still merges if it reconnects, and its history wo
 in every `--force` would lose those sales. So it is a separate option, which reuses the rebuild. A rebuild leaves its
 overrun claims to the new store's first report; a retired store sends none, so they are opened at once.
 
-## Run by hand
+## Run outside the test suite
 
 - The units: systemd 252 in `systemd-nspawn`, on one Debian 12 host with six nodes and HTTPS. Deployment steps 3 to 8, a
   restart after `kill -9`, the upgrade (to the same build) and the backup.

@@ -92,3 +92,17 @@ Wrong guesses of the model:
   loss, as an interval, because the shard may net the counts of one report.
 - **That P2's bound starts when the shard notices a cut.** A store can spend standby before that, so the bound also counts a
   store with an unmerged operation in mode `partitioned`.
+
+## Benchmarks at 1,800 simulated stores, on version 0.1.0
+
+These figures predate stock records and standby parts, and used plentiful stock. They have not been measured again. Each is one run of a
+command in [Simulation](../docs/simulation.md#benchmarks-at-1800-stores), with 2 shards, 300 affected stores and no errors, and took one
+core for 10 to 15 minutes.
+
+| Scenario | Result |
+|---|---|
+| `flash-sale`, nothing cut | Exactly 40,000 sold and no false refusal. Ten times the attempts: 7% less hub work. |
+| `flash-sale`, busy stores cut | 1.1% oversold; 15.9% after an even split, of the 17.3% that those stores held |
+| `flash-sale`, deserted stores cut | Exactly 40,000 sold, also after an even split |
+| `flap` | 22,387 cuts and 18,156 epochs. Slices 1.000 times the control's, and an equal p99. Flapping stores falsely refused 0.22% of sales. |
+| `long-cut` | 0.005% of 21 million lines falsely refused; a static even split, 0.020% |

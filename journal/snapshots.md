@@ -46,7 +46,7 @@ The first plan sent a node with a damaged snapshot through the rejoin gate. But 
 follower that is itself gated, and two gated nodes never recover. A damaged snapshot loses no vote and no entry, so the node keeps its
 log and fetches from either peer, with or without a leader. The damaged files are moved aside, not deleted.
 
-## Review of the install test
+## A model's review of the install test
 
 `survivesAPowerLossAtEveryStepOfAnInstall` was changed after a failure, before its first commit, so a reviewing model that had not written
 it judged it against its name. It was **too weak**. A sender keeps its log for 60 s after a transfer, so only 3 of its 51 iterations

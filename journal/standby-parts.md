@@ -31,7 +31,8 @@ a recall chose among the holders from before the same command's grants. After th
 
 - Own goods were granted up to the limit, and trimmed to twice the balance, for ever. Grants now use the same bound as the trim.
 - A promotion between two parts of one backlog could promote units that the later part had spent.
-- An account kept standby points after its balance had reached 0, when the review that should have trimmed them also denied a borrow.
+- An account kept standby points after its balance had reached 0, when the ledger's check of the key that should have
+  trimmed them also denied a borrow.
 
 ## Found stock
 

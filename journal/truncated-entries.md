@@ -34,7 +34,7 @@ a sale that arrives during that fsync waits for it. That wait was not measured.
 ## Seeds
 
 Without the exemption, 140 fault seeds passed, and 298 of 300 disaster seeds. In one, two hubs had different histories after three
-restores from different backups, which resembles an [open defect](disaster-simulation.md#open-defects) and was not traced further.
+restores from different backups, which resembles an [open defect](disaster-simulation.md) and was not traced further.
 In the other, a power loss undid the unsynced deletion of a salvaged directory's Raft log. After a restore of the hubs that
 unlisted file held the only copy of two sales. The deletion is now synced.
 
