@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.wire.MergeCommit;
 import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedIdentities;
 import com.valmere.escrow.hub.wire.MergedOperations;
+import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
@@ -26,8 +27,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * One shard's {@link MergeRecord}s of one store, replayed. They are the exceptions to the rule that the shard has merged
- * exactly the history's operations within its {@link MergedRange}s. Not thread-safe.
+ * The state that results from replaying one shard's {@link MergeRecord}s of one store.
+ *
+ * <p>By default, a shard has merged exactly the operations that the history has within its {@link MergedRange}s. An
+ * <em>exception</em> says that the shard merged another operation, or none, at a position. It is <em>proven</em> if it
+ * comes from the log that the shard merged, and <em>assumed</em> if it is estimated from recorded times. A proof of a
+ * range replaces all assumptions in that range. Not thread-safe.
  */
 final class MergeExceptions {
     /** The fingerprint at a position without an operation. */
@@ -35,14 +40,21 @@ final class MergeExceptions {
 
     private record KnownIdentities(long afterPosition, IdentitySet identities) {}
 
-    /** Where the history and {@link #provenByPosition} together are known to be what the shard has merged. */
+    /** The positions that a proof has covered. There, {@link #provenByPosition} has every exception. */
     private final RangeSet provenRanges = new RangeSet();
 
     private final Long2LongOpenHashMap provenByPosition = new Long2LongOpenHashMap();
     private final Long2LongSortedMap assumedByPosition = new Long2LongAVLTreeMap();
+
+    /** Operations that are assumed to be merged somewhere in a range, at unknown positions. */
     private final List<MergedOperations> unpositioned = new ArrayList<>();
+
+    /** How often rebuilds have added each operation to the balances. A removal counts as -1. */
     private final Long2IntOpenHashMap addedCountByFingerprint = new Long2IntOpenHashMap();
+
+    /** Operations of surviving logs whose requests the history has with other effects. */
     private final Map<Long, RecordedOperation> supersededByFingerprint = new LinkedHashMap<>();
+
     private final NavigableMap<Long, KnownIdentities> identitiesByLastPosition = new TreeMap<>();
     private final List<CountChanges> uncommittedParts = new ArrayList<>();
     private boolean hasHistoryChanged;
@@ -64,14 +76,17 @@ final class MergeExceptions {
         }
     }
 
-    /** A proof lists only the differences from the history of its time. */
+    /** Forgets which ranges are proven, because a proof lists only the differences from the history at its time. */
     void markHistoryChanged() {
         hasHistoryChanged = true;
         hasUncommittedChanges = true;
         provenRanges.clear();
     }
 
-    /** Returns whether the last rebuild worked with other exceptions, so that its balances may be wrong anywhere. */
+    /**
+     * Returns whether the exceptions have changed since the last rebuild, so that the next must read the whole
+     * history.
+     */
     boolean hasUncommittedChanges() {
         return hasUncommittedChanges;
     }
@@ -81,12 +96,25 @@ final class MergeExceptions {
         return hasUncommittedDeletions;
     }
 
-    /** Returns whether the shard has something else than {@code recorded} at its position, or counts it by fingerprint. */
+    /** Returns whether the position of {@code recorded} does not show that the shard has merged it. */
     boolean hasException(RecordedOperation recorded) {
         return hasEntry(recorded.position())
                 || isDisproven(recorded.position(), recorded.request().identity());
     }
 
+    /**
+     * Returns whether the archive had {@code identity} in {@code range} when the shard merged it. Returns false
+     * once the whole range is proven, because the exceptions then have that operation.
+     */
+    boolean hadIdentity(MergedRange range, Identity identity) {
+        KnownIdentities known = identitiesByLastPosition.get(range.getArchivedPosition());
+        return known != null
+                && known.identities().isExact()
+                && known.identities().mayContain(identity)
+                && !isProven(range.getAfterPosition(), range.getLastPosition());
+    }
+
+    /** Returns whether the archive lacked {@code identity} when the shard merged the range around {@code position}. */
     private boolean isDisproven(long position, Identity identity) {
         Map.Entry<Long, KnownIdentities> known = identitiesByLastPosition.ceilingEntry(position);
         return hasHistoryChanged
@@ -108,7 +136,7 @@ final class MergeExceptions {
         return supersededByFingerprint;
     }
 
-    /** Returns, by fingerprint, how often the exceptions have each operation in the balances. */
+    /** Returns, by fingerprint, how often each operation is in the balances apart from the default rule. */
     Long2IntOpenHashMap countOperations() {
         Long2IntOpenHashMap countByFingerprint = new Long2IntOpenHashMap();
         provenByPosition.values().forEach((long fingerprint) -> countByFingerprint.addTo(fingerprint, 1));
@@ -124,14 +152,17 @@ final class MergeExceptions {
         return countByFingerprint;
     }
 
-    /** The first proof of a position stays: a rebuild may have merged a history that was joined from two branches. */
+    /**
+     * Ignores positions that are already proven. A rebuild that merges archived history proves its range, and a
+     * log must not overrule that: the history may have been joined from two branches.
+     */
     private void addProven(MergedOperations proof) {
         forEachEntry(proof, (position, fingerprint) -> {
             if (!provenRanges.contains(position)) {
                 putProven(position, fingerprint);
             }
         });
-        // It may overrule isDisproven.
+        // A proof without any entry can still change the result of isDisproven.
         hasUncommittedChanges |= hasHistoryChanged && !isDecided(proof);
         provenRanges.addRange(proof.getAfterPosition(), proof.getLastPosition());
         Long2LongSortedMap replaced =
@@ -188,7 +219,7 @@ final class MergeExceptions {
         return isProven(operations.getAfterPosition(), operations.getLastPosition());
     }
 
-    /** An earlier rebuild has found such an operation in no range, and only a proof overrules that. */
+    /** Returns whether a rebuild has added the operation as unmerged. An assumption must not reverse that. */
     private boolean wasAdded(long fingerprint) {
         return addedCountByFingerprint.get(fingerprint) > 0;
     }

@@ -16,11 +16,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What one page of a surviving log shows about one range that a shard has merged. The ledger has only sums, so a log with
- * the range's last event is the only proof of its operations. For any other log the recorded times decide.
+ * Derives from one page of a surviving log which operations a shard has merged in one {@link MergedRange}.
+ *
+ * <p>If the log has the range's last event, it is the branch that the shard merged, and its operations are a proof.
+ * Otherwise an operation is assumed to be merged if it was recorded before that event. Such an assumption is made only
+ * where the history cannot be the shard's branch: in a gap, or where the history was lost or recorded later.
  */
 record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparison) {
-    /** Blocking. */
+    /** Returns the exceptions within the page, or nothing if it shows none and proves nothing. Blocking. */
     Optional<MergeRecord> createRecord(ArchivedHistory history) throws IOException {
         long afterPosition = Math.max(range.getAfterPosition(), page.header().getAfterPosition());
         if (afterPosition >= getLastPosition()) {
@@ -46,7 +49,10 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                         .build());
     }
 
-    /** Returns a position through which the history is this log, or 0. Blocking. */
+    /**
+     * Returns the position of the range's last operation, if it follows the page and both the log and the history
+     * have it. Otherwise returns 0. Blocking.
+     */
     long findSharedPosition(ArchivedHistory history) throws IOException {
         long position = range.getLastOperation().getPosition();
         return position > page.header().getLastPosition()
@@ -62,14 +68,14 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
         return comparison.getConflictPositions().stream().filter(position -> position < sharedPosition);
     }
 
-    /** Returns whether the shard may have merged other operations than the history's, also where that is this log. */
+    /** Returns whether the shard may have merged another branch than the history's, so that no page may be skipped. */
     boolean needsEveryPage() {
         return range.getIsHistoryChanged()
                 || isHistoryLater()
                 || (findLastStamp().isPresent() && range.hasLastEvent() && !hasLastEvent());
     }
 
-    /** Returns the position after which the recorded times are better evidence than the history. */
+    /** Returns the position after which assumptions are made, or {@link Long#MAX_VALUE} if the log allows none. */
     private long findUncertainStart(ArchivedHistory history) throws IOException {
         // The repair of a fork may also have moved that operation, but it loses nothing.
         if (range.getIsHistoryChanged() && history.hasLostOperation(range.getLastOperation())) {
@@ -143,12 +149,14 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                 .isPresent();
     }
 
+    /** Returns whether the log reached the range's last position before the shard's branch did. */
     private boolean isEarlierBranch() {
         return findLastStamp()
                 .filter(stamp -> !MergedRanges.isRecordedAfter(range, stamp.getRecordedAtMs()))
                 .isPresent();
     }
 
+    /** Returns whether the history's operations in the range end after the shard's, so that they are a later branch. */
     private boolean isHistoryLater() {
         return MergedRanges.hasEndTime(range)
                 && MergedRanges.isRecordedAfter(range, range.getLastOperation().getRecordedAtMs());

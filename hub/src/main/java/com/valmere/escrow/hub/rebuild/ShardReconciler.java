@@ -15,10 +15,12 @@ import com.valmere.escrow.protocol.wire.EventStamp;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -49,7 +51,11 @@ final class ShardReconciler {
 
     private final List<MergedRange.Builder> newRanges = new ArrayList<>();
     private final List<CountChanges.Builder> parts = new ArrayList<>();
-    private final List<Long> gapFingerprints = new ArrayList<>();
+
+    /** The ranges whose ends the archive has lost. */
+    private final List<MergedRange> lostRanges = new ArrayList<>();
+
+    private final Map<MergedRange, List<Long>> fingerprintsByGap = new LinkedHashMap<>();
     private boolean changesGaps;
 
     ShardReconciler(
@@ -78,6 +84,11 @@ final class ShardReconciler {
                     isHistoryChanged
                             ? range.toBuilder().setIsHistoryChanged(true).build()
                             : range);
+        }
+        for (MergedRange range : rangeByLastPosition.values()) {
+            if (range.getIsHistoryChanged() && history.hasLostOperation(range.getLastOperation())) {
+                lostRanges.add(range);
+            }
         }
         reportedRange = createReportedRange();
         putRange(reportedRange);
@@ -115,9 +126,10 @@ final class ShardReconciler {
         if (mergedCount == 0 || !isSalvaged) {
             report.addIfCharge(recorded);
         }
-        // This shard was restored from a backup that precedes the salvage of its own gap.
-        if (mergedCount == 0 && isSalvaged && MergedRanges.isRecordedInGap(reportedRange, recorded)) {
-            gapFingerprints.add(fingerprint);
+        Optional<MergedRange> gap = mergedCount == 0 ? findGapWith(recorded) : Optional.empty();
+        if (gap.isPresent()) {
+            fingerprintsByGap.computeIfAbsent(gap.get(), _ -> new ArrayList<>()).add(fingerprint);
+            changesGaps = true;
             mergedCount++;
         }
         report.applyEffects(recorded, 1 - mergedCount);
@@ -142,13 +154,14 @@ final class ShardReconciler {
         rangeByLastPosition.values().stream()
                 .filter(this::isGapFilled)
                 .forEach(range -> command.addFilledGapPositions(range.getLastPosition()));
-        if (!gapFingerprints.isEmpty()) {
-            command.addRecords(MergedRanges.createGapRecord(reportedRange, gapFingerprints));
-        }
+
         command.addRecordsBuilder()
                 .getCommitBuilder()
                 .setPartCount(parts.size())
                 .setIsHistoryChanged(isHistoryChanged);
+        // These follow the commit, which invalidates the outdated proofs that would otherwise overrule them.
+        fingerprintsByGap.forEach(
+                (gap, fingerprints) -> command.addRecords(MergedRanges.createGapRecord(gap, fingerprints)));
         for (MergedRange.Builder range : newRanges) {
             putRange(range.setLastOperation(range.getLastEvent())
                     .setArchivedPosition(range.getLastPosition())
@@ -189,6 +202,23 @@ final class ShardReconciler {
                 recordCountChange(fingerprint, -mergedCount);
             }
         });
+    }
+
+    /** Returns the range in whose gap the shard has merged {@code recorded}, although no log shows its position there. */
+    private Optional<MergedRange> findGapWith(RecordedOperation recorded) {
+        // This shard was restored from a backup that precedes the salvage of its own gap.
+        if (Generations.isSalvagePosition(recorded.position())
+                && MergedRanges.isRecordedInGap(reportedRange, recorded)) {
+            return Optional.of(reportedRange);
+        }
+        // A till has repeated a request of the lost history on another branch.
+        return lostRanges.stream()
+                .filter(range ->
+                        exceptions.hadIdentity(range, recorded.request().identity()))
+                .findFirst()
+                .map(range -> range.toBuilder()
+                        .setArchivedPosition(range.getAfterPosition())
+                        .build());
     }
 
     /** After a prune the digest is not comparable, and only the last operation is. */

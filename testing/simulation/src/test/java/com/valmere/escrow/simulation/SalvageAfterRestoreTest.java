@@ -204,6 +204,21 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
+    void retryOnAnOldCopyCountsOnceAfterTheArchiveLosesTheOriginal() throws IOException {
+        Request sale = createSale(1);
+        forkStore(() -> client.await(sale), () -> {
+            sellItems(1, 10);
+            client.await(sale);
+        });
+        salvageStore();
+        deleteArchives(listHubNodes());
+
+        salvageStore();
+
+        assertRecovered(11);
+    }
+
+    @Test
     void mergedBranchsLogCorrectsTheAssumptionThatAnEarlierBranchFillsItsGap() throws IOException {
         SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
         List<StoppedLog> earlierLogs = recordAbandonedBranch(() -> sellItems(1, 1));

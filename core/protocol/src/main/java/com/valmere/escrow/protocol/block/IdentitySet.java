@@ -20,6 +20,7 @@ public final class IdentitySet {
 
     private final Map<String, RangeSet> sequencesByTill = new TreeMap<>();
     private int rangeCount;
+    private boolean isExact = true;
 
     public static IdentitySet parse(ByteString bytes) throws MalformedBlockException {
         IdentitySet identities = new IdentitySet();
@@ -33,6 +34,7 @@ public final class IdentitySet {
 
     /** Adds each identity that the block of {@code header} may have, or may have had before it was pruned. */
     public void addHeader(BlockHeader header) throws MalformedBlockException {
+        isExact = false;
         if (header.hasPrunedIdentities()) {
             addSerialized(header.getPrunedIdentities());
         } else {
@@ -47,8 +49,13 @@ public final class IdentitySet {
         return sequences != null && sequences.contains(identity.sequence());
     }
 
+    /** Returns whether {@link #mayContain} has no false positives. */
+    public boolean isExact() {
+        return isExact;
+    }
+
     public ByteString toByteString() {
-        IdentityRanges.Builder message = IdentityRanges.newBuilder();
+        IdentityRanges.Builder message = IdentityRanges.newBuilder().setIsExact(isExact);
         sequencesByTill.forEach((till, sequences) -> {
             IdentityRanges.Till.Builder ranges = message.addTillsBuilder().setTill(till);
             long previousBound = 0;
@@ -62,7 +69,9 @@ public final class IdentitySet {
 
     private void addSerialized(ByteString bytes) throws MalformedBlockException {
         try {
-            for (IdentityRanges.Till ranges : IdentityRanges.parseFrom(bytes).getTillsList()) {
+            IdentityRanges message = IdentityRanges.parseFrom(bytes);
+            isExact &= message.getIsExact();
+            for (IdentityRanges.Till ranges : message.getTillsList()) {
                 long last = 0;
                 for (int index = 1; index < ranges.getBoundDeltasCount(); index += 2) {
                     long after = last + ranges.getBoundDeltas(index - 1);
@@ -78,6 +87,7 @@ public final class IdentitySet {
     private void addRange(String till, long after, long last) {
         addRange(sequencesByTill.computeIfAbsent(till, _ -> new RangeSet()), after, last);
         if (rangeCount - sequencesByTill.size() > MAX_HOLE_COUNT) {
+            isExact = false;
             sequencesByTill.values().forEach(this::fillOlderHoles);
         }
     }

@@ -27,6 +27,7 @@ class IdentitySetTest {
                         .filter(sequence -> parsed.mayContain(new Identity("t", sequence))))
                 .containsExactlyInAnyOrderElementsOf(sequences);
         assertThat(parsed.mayContain(new Identity("u", 0))).isFalse();
+        assertThat(parsed.isExact()).isTrue();
     }
 
     @Test
@@ -40,6 +41,7 @@ class IdentitySetTest {
         added.forEach(identities::addIdentity);
 
         assertThat(added).allMatch(identities::mayContain);
+        assertThat(identities.isExact()).isFalse();
         assertThat(identities.mayContain(new Identity("t", 1))).isTrue();
         assertThat(identities.mayContain(new Identity("t", lastSequence - 1))).isFalse();
         assertThat(identities.toByteString().size()).isLessThan(3 * IdentitySet.MAX_HOLE_COUNT);
