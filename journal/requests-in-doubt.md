@@ -23,6 +23,10 @@ No disk distinguishes an acknowledged truncated entry from an unacknowledged one
 answer repeats or voids the request, and a till with an acceptance never sends it again. So any outcome of a till's own retry ends
 the doubt. A node's retry must then not record a refusal, which would look like the till's: it is *speculative*.
 
+A node first kept a request in doubt if a *different*, later request had its identity. The history checker's conflicting bodies
+then failed the audit after an ordinary election, and a salvage would have counted a request that got 422. For the node, any
+outcome of the identity now settles it. A salvage still counts both, because tills may reuse sequences after a store's loss.
+
 The cost is a wrongly counted request in two cases, each printed by identity. A till abandons an unanswered request, against the
 guide, and the store would refuse it. Or the last disk's snapshot is damaged, and a refusal had not reached its event file. Events
 were buffered up to 64 KiB without a time limit, so each node now writes them every second. A power loss can still drop what Linux

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,11 +129,12 @@ public final class LogReconciler {
         }
     }
 
+    /** If another request has its identity, a retry gets {@code idempotency_conflict}, which no log records. */
     private boolean isSettled(StoreCommand request) {
         RequestKey key = RequestKey.of(request);
         EventLog log = getState().getLog();
-        return Stream.of(log.findOutcome(key.identity()), log.findLastReversal(key.identity()))
-                .anyMatch(record -> record != null && key.isSettledBy(record.getOutcome()));
+        LogRecord reversal = log.findLastReversal(key.identity());
+        return log.findOutcome(key.identity()) != null || (reversal != null && key.isSettledBy(reversal.getOutcome()));
     }
 
     /** A late count would replace a newer stock record, and item keys are valid only within one generation. */

@@ -155,6 +155,18 @@ class TruncatedRequestsTest extends SalvageFixture {
     }
 
     @Test
+    void aRequestThatConflictsWithItsIdentitysOutcomeNeedsNoSalvage() {
+        Request sale = appendSaleWithoutCommit();
+        lastSequence--;
+        sellItems(1, 10);
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(422);
+
+        restartLeader();
+
+        assertRecovered(10);
+    }
+
+    @Test
     void aSaleThatItsTillHasRetriedCountsOnce() {
         client.await(appendSaleWithoutCommit());
 
