@@ -6,6 +6,7 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
+import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
@@ -176,7 +177,7 @@ public final class Borrows {
     /** Retries the sales that the submitted {@code directives} will cover, without waiting for their commit. */
     void anticipateGrants(int shard, List<Directive> directives) {
         Long2ObjectLinkedOpenHashMap<Demand> demands = demandsByShard.get(shard - 1);
-        if (demands.isEmpty()) {
+        if (demands.isEmpty() || !BorrowSteps.isEnabled('A')) {
             return;
         }
         Long2LongLinkedOpenHashMap increases = new Long2LongLinkedOpenHashMap();
