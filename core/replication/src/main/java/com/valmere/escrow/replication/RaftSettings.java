@@ -1,7 +1,5 @@
 package com.valmere.escrow.replication;
 
-import com.valmere.escrow.runtime.BorrowSteps;
-
 /**
  * The timers and size limits of one Raft group.
  *
@@ -38,19 +36,8 @@ public record RaftSettings(
             new RaftSettings(75, 200, 1_000, 10, 8, false, 4, 256 << 10, 4 << 20, 4 << 20, 32 << 20, 20_000);
 
     /** For three nodes with wide-area round trips, whose commands may take hundreds of milliseconds. */
-    public static final RaftSettings SHARD = new RaftSettings(
-            50,
-            300,
-            5_000,
-            60,
-            30,
-            true,
-            BorrowSteps.isEnabled('P') ? 32 : 1,
-            2 << 20,
-            64 << 20,
-            16 << 20,
-            128 << 20,
-            100_000);
+    public static final RaftSettings SHARD =
+            new RaftSettings(50, 300, 5_000, 60, 30, true, 32, 2 << 20, 64 << 20, 16 << 20, 128 << 20, 100_000);
 
     /** Returns these settings with a snapshot every {@code entryCount} entries, and log files small enough to match. */
     public RaftSettings withSnapshotInterval(int entryCount) {

@@ -9,7 +9,6 @@ import com.valmere.escrow.hub.wire.StoreLeaders;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.Reply;
-import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -61,7 +60,7 @@ final class DirectiveRelay {
 
     /** Sends the unacknowledged directives of {@code store}, after the entries that are being applied. */
     void relayDirectives(int store) {
-        if (BorrowSteps.isEnabled('R') && leaderReplicaByStore.containsKey(store)) {
+        if (leaderReplicaByStore.containsKey(store)) {
             if (dueStores.isEmpty()) {
                 context.loop().execute(this::sendDueReplies);
             }

@@ -8,7 +8,6 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationType;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.json.Prefetch;
-import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -115,7 +114,7 @@ public final class TillWrites {
         metrics.getBasketSample().sampleAttempt(attempt, state.getSlices());
         Result.NeedsBorrow shortage =
                 ShortagePreview.findShortage(state, context.id().group(), attempt);
-        if (BorrowSteps.isEnabled('V') && shortage != null && link.getMode() != Mode.PARTITIONED) {
+        if (shortage != null && link.getMode() != Mode.PARTITIONED) {
             return awaitBorrow(attempt, shortage, deadlineMs);
         }
         return submitter.submitAttempt(attempt).thenCompose(result -> handleResult(attempt, result, deadlineMs));

@@ -6,7 +6,6 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
 import com.valmere.escrow.protocol.wire.ShortageCause;
-import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.store.state.Session;
 import com.valmere.escrow.store.state.StoreState;
@@ -177,7 +176,7 @@ public final class Borrows {
     /** Retries the sales that the submitted {@code directives} will cover, without waiting for their commit. */
     void anticipateGrants(int shard, List<Directive> directives) {
         Long2ObjectLinkedOpenHashMap<Demand> demands = demandsByShard.get(shard - 1);
-        if (demands.isEmpty() || !BorrowSteps.isEnabled('A')) {
+        if (demands.isEmpty()) {
             return;
         }
         Long2LongLinkedOpenHashMap increases = new Long2LongLinkedOpenHashMap();

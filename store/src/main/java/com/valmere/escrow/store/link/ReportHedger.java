@@ -3,7 +3,6 @@ package com.valmere.escrow.store.link;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
-import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -45,7 +44,7 @@ public final class ReportHedger {
     /** Sends the other gateways an empty message at intervals, because a hub cannot dial a store. */
     public void maintainConnections() {
         long nowMs = context.loop().getMonotonicTimeMs();
-        if (BorrowSteps.isEnabled('C') && nowMs >= nextConnectTimeMs) {
+        if (nowMs >= nextConnectTimeMs) {
             nextConnectTimeMs = nowMs + CONNECT_INTERVAL_MS;
             listOtherGateways().forEach(gateway -> context.network().send(gateway, Channel.SESSION, ByteString.EMPTY));
         }

@@ -9,7 +9,6 @@ import com.valmere.escrow.replication.microraft.RaftInternals.Leadership;
 import com.valmere.escrow.replication.wire.Append;
 import com.valmere.escrow.replication.wire.Candidacy;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
-import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
@@ -164,10 +163,7 @@ final class AppendSender {
         long commitIndex = log.getCommitIndex();
         Leadership current = internals.getLeadership();
         // Counting copies does not commit an entry of an earlier term, and a follower may accept only such entries.
-        return BorrowSteps.isEnabled('F')
-                        && settings.isCommitBroadcast()
-                        && current != null
-                        && log.getEntryTerm(commitIndex) == log.getTerm()
+        return settings.isCommitBroadcast() && current != null && log.getEntryTerm(commitIndex) == log.getTerm()
                 ? Math.max(commitIndex, current.getFlushedIndex())
                 : commitIndex;
     }

@@ -13,7 +13,6 @@ import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.raft.Consensus;
 import com.valmere.escrow.replication.wire.RaftEnvelope;
-import com.valmere.escrow.runtime.BorrowSteps;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Metrics;
 import com.valmere.escrow.runtime.NodeContext;
@@ -109,7 +108,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     @Override
     public CompletableFuture<R> submitDeferrable(ByteString command) {
-        return addCommand(command, BorrowSteps.isEnabled('D'));
+        return addCommand(command, true);
     }
 
     private CompletableFuture<R> addCommand(ByteString command, boolean isDeferrable) {
