@@ -6,6 +6,8 @@ import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a follower suspects its leader. No safety property depends on it. Confined to the event loop.
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader that sends but does not receive is treated like one whose connection has closed.
  */
 final class FailureDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
+
     /** The half-life of a recorded delay, in multiples of the maximum timeout. */
     private static final int DELAY_HALF_LIFE_FACTOR = 3;
 
@@ -74,6 +78,7 @@ final class FailureDetector {
         }
         // If every link has become this slow, the next leader gets more time.
         recordDelay(responses.getUnacknowledgedMs() / 2);
+        LOGGER.info("{} has acknowledged no response of {} for {} ms", sender, id, responses.getUnacknowledgedMs());
         responses.forgetResponses();
         campaignEndTimeMs = nowMs + settings.leaderTimeoutMs();
         handleDisconnect(sender);
@@ -139,6 +144,8 @@ final class FailureDetector {
             // This node was paused, and the leader's messages may be waiting in its socket.
             restartTimeout();
         } else if (isDisconnected || nowMs >= getDeadlineMs()) {
+            LOGGER.info(
+                    "{} suspects its leader {}, which it last heard {} ms ago", id, leader, nowMs - lastContactTimeMs);
             onTimeout.run();
         } else {
             scheduleCheck();
