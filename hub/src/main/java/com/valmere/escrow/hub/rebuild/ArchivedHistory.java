@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.rebuild;
 
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
+import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import java.io.IOException;
@@ -34,6 +35,27 @@ record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
             }
         }
         return stamp.build();
+    }
+
+    /**
+     * Returns the position of the last operation of {@code range} after {@code afterPosition} that was not recorded
+     * after the range's end, or 0. Only what follows it can be a later branch: an earlier operation with a later time
+     * shows that the clock was set back.
+     */
+    long findLaterBranchStart(MergedRange range, long afterPosition) throws IOException {
+        long[] position = {0};
+        for (Extent extent :
+                selectExtents(afterPosition, range.getLastPosition()).reversed()) {
+            storage.openExtent(extent, 0).forEachRemaining(recorded -> {
+                if (!MergedRanges.isRecordedAfter(range, recorded.recordedAtMs())) {
+                    position[0] = recorded.position();
+                }
+            });
+            if (position[0] > 0) {
+                break;
+            }
+        }
+        return position[0];
     }
 
     /** Returns whether an earlier result of {@link #findLastOperation} is neither in the history nor pruned. */

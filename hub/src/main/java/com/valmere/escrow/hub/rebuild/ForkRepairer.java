@@ -124,8 +124,10 @@ record ForkRepairer(
     }
 
     private CompletableFuture<Void> recordConflicts(int shard, MergedBranches branches, ForkedRange range) {
+        ArchivedHistory history = new ArchivedHistory(
+                storage, storage.getExtents(branches.getSession().getStore(), 0, Long.MAX_VALUE));
         return context.loop()
-                .runInBackground(() -> range.createRecords(branches))
+                .runInBackground(() -> range.createRecords(branches, history))
                 .thenCompose(records -> sessions.appendRecords(shard, branches, List.of(records)));
     }
 

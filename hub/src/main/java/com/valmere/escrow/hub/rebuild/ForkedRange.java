@@ -13,6 +13,7 @@ import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.block.MalformedBlockException;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.LogPage;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -92,8 +93,8 @@ final class ForkedRange {
         return new ArchivedHistory(history.storage(), extents);
     }
 
-    /** Returns what {@code shard} has merged at the conflicting positions, which the history will no longer show. */
-    List<MergeRecord> createRecords(MergedBranches shard) {
+    /** Returns what {@code shard} has merged at the conflicting positions, which the history will no longer show. Blocking. */
+    List<MergeRecord> createRecords(MergedBranches shard, ArchivedHistory history) throws IOException {
         List<MergeRecord> records = new ArrayList<>();
         records.add(MergeRecord.newBuilder()
                 .setDeleted(listFingerprints(conflictPositions, branches.getFirst()))
@@ -103,8 +104,9 @@ final class ForkedRange {
                     .filter(position -> isInRange(range, position))
                     .toList();
             if (!positions.isEmpty()) {
+                long branchStart = history.findLaterBranchStart(range, positions.getFirst() - 1);
                 records.add(MergeRecord.newBuilder()
-                        .setAssumed(listFingerprints(positions, selectMergedBranch(range)))
+                        .setAssumed(listFingerprints(positions, selectMergedBranch(range, branchStart)))
                         .build());
             }
         }
@@ -112,7 +114,7 @@ final class ForkedRange {
     }
 
     /** Each branch begins after the one before it has ended, so the shard's is the last that began before the range ended. */
-    private List<RecordedOperation> selectMergedBranch(MergedRange range) {
+    private List<RecordedOperation> selectMergedBranch(MergedRange range, long laterBranchStart) {
         if (!MergedRanges.hasEndTime(range)) {
             return branches.getFirst();
         }
@@ -123,7 +125,9 @@ final class ForkedRange {
                         .toList())
                 .filter(branch -> !branch.isEmpty())
                 .max(Comparator.comparingLong(branch -> branch.getLast().recordedAtMs()))
-                .orElse(List.of());
+                .orElseGet(() -> branches.getFirst().stream()
+                        .filter(recorded -> recorded.position() <= laterBranchStart)
+                        .toList());
     }
 
     private static boolean isInRange(MergedRange range, long position) {

@@ -37,12 +37,18 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
         if (!MergedRanges.hasEndTime(range)) {
             return Optional.empty();
         }
-        // Where both have an operation of that time, the history's replaces the log's.
+        long startPosition = Math.max(afterPosition, findUncertainStart(history));
+        if (startPosition >= getLastPosition()) {
+            return Optional.empty();
+        }
+        // Where both have an operation at one position, the history's replaces the log's.
+        long branchStart = history.findLaterBranchStart(range, startPosition);
         List<RecordedOperation> merged = Stream.concat(
-                        page.operations().stream(), comparison.getArchivedInRange().stream())
-                .filter(recorded -> !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()))
+                        page.operations().stream()
+                                .filter(recorded -> !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs())),
+                        comparison.getArchivedInRange().stream().filter(recorded -> recorded.position() <= branchStart))
                 .toList();
-        return Optional.of(listDifferences(Math.max(afterPosition, findUncertainStart(history)), merged))
+        return Optional.of(listDifferences(startPosition, merged))
                 .filter(differences -> differences.getPositionsCount() > 0)
                 .map(differences -> MergeRecord.newBuilder()
                         .setAssumed(addIdentities(differences))

@@ -219,6 +219,29 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
+    void saleBeforeTheClockWasSetBackIsNotTakenForALaterBranch() throws IOException {
+        sellItems(1, 100);
+        shiftWallClocks(STORE_NODES, -1);
+        sellItems(1, 10);
+        simulator.runFor(SETTLE_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        recordRefusal();
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        restoreBackups(STORE_NODES, backups);
+        archiveFilter.heal();
+        sellItems(1, 1);
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        reportFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvageStore();
+
+        assertRecovered(111);
+    }
+
+    @Test
     void mergedBranchsLogCorrectsTheAssumptionThatAnEarlierBranchFillsItsGap() throws IOException {
         SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
         List<StoppedLog> earlierLogs = recordAbandonedBranch(() -> sellItems(1, 1));
