@@ -33,15 +33,21 @@ public final class JvmOptions {
     static final List<String> STORE_OPTIONS = List.of(
             // G1 collects the old generation concurrently. The full catalog and its slices take about 30 MiB of it.
             "-XX:+UseG1GC",
-            "-Xms96m",
-            "-Xmn48m",
+            "-Xms80m",
             // An array above half a region, such as a log segment's index of 1 MiB, can start a concurrent collection.
             "-XX:G1HeapRegionSize=4m",
             "-XX:ParallelGCThreads=2",
-            // The young generation is fixed, so a heap that grew with the time spent collecting would gain nothing.
-            "-XX:GCTimeRatio=1",
-            "-XX:+UnlockExperimentalVMOptions",
-            "-XX:G1ExpandByPercentOfAvailable=0",
+            // The young generation takes the free heap, which grows only under a load far above the usual rate.
+            "-XX:GCTimeRatio=4",
+            // A concurrent collection returns that memory a minute after the load ends.
+            "-XX:G1PeriodicGCInterval=60000",
+            "-XX:MinHeapFreeRatio=30",
+            "-XX:MaxHeapFreeRatio=40",
+            // The adaptive threshold falls below the live data of so small a heap, and marking then never stops.
+            "-XX:-G1UseAdaptiveIHOP",
+            "-XX:InitiatingHeapOccupancyPercent=70",
+            // Scanning the compiled code for dead classes is four fifths of a remark pause, and a node has none.
+            "-XX:-ClassUnloadingWithConcurrentMark",
             // No request outlives two collections, so a longer-lived object is not worth copying again.
             "-XX:MaxTenuringThreshold=2",
             "-XX:MaxRAMPercentage=50",
