@@ -35,6 +35,14 @@ public interface EventLoop extends Executor {
     /** Runs blocking or long work on another thread. The future completes on this loop. */
     <T> CompletableFuture<T> runInBackground(Callable<T> task);
 
+    /**
+     * Like {@link #runInBackground}, for the write and fsync on which a commit waits. It never queues behind background
+     * work, and runs at the priority of the loop.
+     */
+    default <T> CompletableFuture<T> runLogWrite(Callable<T> write) {
+        return runInBackground(write);
+    }
+
     /** Stops the node at once, as a crash would. For failures after which no answer can be trusted. */
     void halt(String reason, Throwable cause);
 }

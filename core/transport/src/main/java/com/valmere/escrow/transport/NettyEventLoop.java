@@ -8,6 +8,9 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
@@ -40,6 +43,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final long threadId;
     private final Sockets sockets;
     private final ForkJoinPool backgroundPool;
+    private final ExecutorService logWriter;
     private final int ioThreadCount;
     private final BiConsumer<String, Throwable> haltHandler;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -77,6 +81,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         // Unlike a ThreadPoolExecutor, this pool starts a thread only when all the others are busy.
         this.backgroundPool =
                 new ForkJoinPool(maxBackgroundThreadCount, NettyEventLoop::createBackgroundThread, null, true);
+        this.logWriter = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(threadName + "-log").daemon().factory());
         this.haltHandler = haltHandler;
     }
 
@@ -132,8 +138,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public <T> CompletableFuture<T> runInBackground(Callable<T> task) {
+        return runOnExecutor(backgroundPool, task);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runLogWrite(Callable<T> write) {
+        return runOnExecutor(logWriter, write);
+    }
+
+    private <T> CompletableFuture<T> runOnExecutor(Executor executor, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        backgroundPool.execute(() -> {
+        executor.execute(() -> {
             try {
                 T value = task.call();
                 execute(() -> result.complete(value));
@@ -201,6 +216,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         backgroundPool.close();
+        logWriter.close();
         synchronized (this) {
             if (ioGroup != null) {
                 ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);

@@ -10,14 +10,10 @@ import java.io.IOException;
 /**
  * Syncs a leader's entries while its followers do. The leader counts toward a quorum only up to what it has synced.
  *
- * <p>A small entry on a fast disk is synced on the event loop, which saves two wake-ups, unless the acknowledgement of an
- * earlier entry would wait for that. Anything else is synced in the background: the loop reads the next requests
- * meanwhile, and the entry commits with whichever two disks are fastest.
+ * <p>The fsync runs on another thread. The loop reads the next requests meanwhile, and the entry commits with whichever
+ * two disks are fastest.
  */
 final class LeaderFlusher {
-    private static final long MAX_INLINE_SIZE_BYTES = 1 << 10;
-    private static final long MAX_INLINE_SYNC_TIME_MS = 3;
-
     private final EventLoop loop;
     private final RaftSettings settings;
     private final RaftLog log;
@@ -65,17 +61,7 @@ final class LeaderFlusher {
         }
         isRunning = true;
         startTimeMs = loop.getMonotonicTimeMs();
-        if (index <= log.getCommitIndex() + 1
-                && log.getUnflushedBytes() <= MAX_INLINE_SIZE_BYTES
-                && logAdapter.getMaxSyncTimeMs() <= MAX_INLINE_SYNC_TIME_MS) {
-            // In a later task, so that the answers to the previous entry do not wait for this fsync.
-            executor.executeLater(() -> {
-                logAdapter.flush();
-                finishFlush(leadership, index);
-            });
-        } else {
-            logAdapter.flushInBackground().thenRun(() -> executor.runTask(() -> finishFlush(leadership, index)));
-        }
+        logAdapter.flushInBackground().thenRun(() -> executor.runTask(() -> finishFlush(leadership, index)));
     }
 
     private void finishFlush(Leadership leadership, long index) throws IOException {

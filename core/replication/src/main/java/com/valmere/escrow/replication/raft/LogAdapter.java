@@ -156,7 +156,7 @@ final class LogAdapter implements RaftStore {
     /** Flushes on another thread, and completes on the loop. */
     CompletableFuture<?> flushInBackground() throws IOException {
         RecordWrite write = log.startFlush();
-        return context.loop().runInBackground(() -> completeWrite(write)).whenComplete((durationMs, failure) -> {
+        return context.loop().runLogWrite(() -> completeWrite(write)).whenComplete((durationMs, failure) -> {
             if (failure == null) {
                 recordSyncTime(durationMs);
             } else {

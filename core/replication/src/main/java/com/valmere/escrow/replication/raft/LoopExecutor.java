@@ -44,10 +44,6 @@ final class LoopExecutor implements RaftNodeExecutor {
         scheduleTask(delayMs, task::run);
     }
 
-    void executeLater(IoTask task) {
-        loop.execute(() -> runTask(task));
-    }
-
     EventLoop.Timer scheduleTask(long delayMs, IoTask task) {
         return loop.schedule(delayMs, () -> runTask(task));
     }
