@@ -3,6 +3,8 @@ package com.valmere.escrow.replication.gate;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Network;
+import com.valmere.escrow.runtime.NodeContext;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +18,16 @@ final class ProgressRecorder {
     private static final long IDLE_DELAY_MS = 200;
 
     private final EventLoop loop;
+    private final Network network;
     private final RaftLog log;
     private final DiskTrust diskTrust;
     private EventLoop.@Nullable Timer idleTimer;
     private long observedRecordNumber;
     private long observedCommitIndex;
 
-    ProgressRecorder(EventLoop loop, RaftLog log, DiskTrust diskTrust) {
-        this.loop = loop;
+    ProgressRecorder(NodeContext context, RaftLog log, DiskTrust diskTrust) {
+        this.loop = context.loop();
+        this.network = context.network();
         this.log = log;
         this.diskTrust = diskTrust;
     }
@@ -48,6 +52,10 @@ final class ProgressRecorder {
     }
 
     private void renameProgressFile() throws IOException {
+        if (log.getRecordNumber() != observedRecordNumber) {
+            // The record's acknowledgements and answers do not wait for the rename.
+            network.flush();
+        }
         observedRecordNumber = log.getRecordNumber();
         diskTrust.recordProgress(observedRecordNumber);
     }

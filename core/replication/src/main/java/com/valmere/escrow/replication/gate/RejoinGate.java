@@ -84,7 +84,7 @@ public final class RejoinGate {
         this.preservedDirectories = new PreservedDirectories(context.disk());
         preservedDirectories.completePendingMove();
         this.log = openLog();
-        this.progressRecorder = new ProgressRecorder(context.loop(), log, diskTrust);
+        this.progressRecorder = new ProgressRecorder(context, log, diskTrust);
         this.rpc = new Rpc<>(context, Channel.REJOIN, PeerStatusRequest.parser(), PeerStatus.parser());
         rpc.serve(this::serveStatus);
         isLogLost = log.getRecordNumber() == 0;
