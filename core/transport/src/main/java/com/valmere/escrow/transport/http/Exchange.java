@@ -3,22 +3,19 @@ package com.valmere.escrow.transport.http;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.router.Router;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One request on a connection, from its head to its response. Confined to the connection's thread. */
 final class Exchange {
     private static final byte[] EMPTY_BODY = new byte[0];
+    private static final int TYPICAL_HEAD_LENGTH = 96;
 
     final HttpRequest head;
     final long startTimeNs = System.nanoTime();
@@ -75,21 +72,32 @@ final class Exchange {
         return wholeBody;
     }
 
-    FullHttpResponse encodeResponse(HttpResponse answer) {
+    /** Writes the head and the body into one buffer, without the header map and the message that Netty's encoder needs. */
+    ByteBuf encodeResponse(HttpResponse answer, ByteBufAllocator allocator) {
         byte[] body = answer.body();
-        FullHttpResponse message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(answer.status()),
-                head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
-        message.headers()
-                .add(HttpHeaderNames.CONTENT_TYPE, answer.contentType())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        answer.headers().forEach(message.headers()::add);
+        StringBuilder text = new StringBuilder(TYPICAL_HEAD_LENGTH)
+                .append("HTTP/1.1 ")
+                .append(answer.status())
+                .append(' ')
+                .append(HttpResponseStatus.valueOf(answer.status()).reasonPhrase())
+                .append("\r\ncontent-length: ")
+                .append(body.length);
+        appendHeader(text, "content-type", answer.contentType());
+        answer.headers().forEach((name, value) -> appendHeader(text, name, value));
         if (isLast) {
-            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            appendHeader(text, "connection", "close");
         } else if (!head.protocolVersion().isKeepAliveDefault()) {
-            message.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+            appendHeader(text, "connection", "keep-alive");
         }
-        return message;
+        byte[] headBytes = text.append("\r\n\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
+        ByteBuf message = allocator.ioBuffer(headBytes.length + body.length).writeBytes(headBytes);
+        return head.method().equals(HttpMethod.HEAD) ? message : message.writeBytes(body);
+    }
+
+    private static void appendHeader(StringBuilder text, String name, String value) {
+        if (value.indexOf('\r') >= 0 || value.indexOf('\n') >= 0) {
+            throw new IllegalArgumentException("the value of the header " + name + " has a line break");
+        }
+        text.append("\r\n").append(name).append(": ").append(value);
     }
 }

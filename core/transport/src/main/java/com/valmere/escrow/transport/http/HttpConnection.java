@@ -5,18 +5,16 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.transport.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
@@ -160,7 +158,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         if (isContinueExpected && exchanges.size() == 1) {
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), "HTTP/1.1 100 Continue\r\n\r\n"));
         }
     }
 
@@ -248,7 +246,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 exchange = exchanges.peek()) {
             exchanges.remove();
             idleDeadlineMs = loop.getMonotonicTimeMs() + limits.idleTimeoutMs();
-            FullHttpResponse message = exchange.encodeResponse(exchange.response);
+            ByteBuf message = exchange.encodeResponse(exchange.response, channel.alloc());
             if (exchange.isLast) {
                 closeAfter(channel.write(message));
             } else {

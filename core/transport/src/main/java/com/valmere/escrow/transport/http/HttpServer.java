@@ -10,7 +10,6 @@ import com.valmere.escrow.transport.security.TokenRole;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -79,7 +78,7 @@ public final class HttpServer {
         HttpConnection connection =
                 new HttpConnection(this, loop, limits, channel, connections.size() >= limits.maxConnectionCount());
         connections.add(connection);
-        channel.pipeline().addLast(connection.getDecoder(), new HttpResponseEncoder(), connection);
+        channel.pipeline().addLast(connection.getDecoder(), connection);
     }
 
     public int getPendingRequestCount() {
