@@ -101,7 +101,7 @@ public final class RequestCodec {
 
     public static Operation.Sale decodeSale(EncodedRequest encoded) {
         return new Operation.Sale(
-                decodeLines(encoded),
+                new EncodedLines(encoded),
                 encoded.getAccountKey(),
                 encoded.getEarnPoints(),
                 encoded.getRedeemPoints(),

@@ -2,11 +2,11 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
-import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
 import com.valmere.escrow.protocol.wire.Intent;
+import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
@@ -18,6 +18,7 @@ import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.StandbyChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one attempt of a till's request: deduplication, then the rule table, then the operation itself. */
@@ -116,7 +117,7 @@ final class Evaluation {
         if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {
             return Refusals.of(Refusal.Code.CODE_UNKNOWN_ITEM).addAllSkus(attempt.getUnknownSkusList());
         }
-        return operation instanceof Operation.Sale sale ? checkBlockedItems(sale) : null;
+        return operation instanceof Operation.Sale ? checkBlockedItems() : null;
     }
 
     /** A store that is not connected cannot tell a wrong sku from that of an item which was created during the cut. */
@@ -127,12 +128,12 @@ final class Evaluation {
                 && state.getPendingDeliveries().hasCapacityFor(request);
     }
 
-    private Refusal.@Nullable Builder checkBlockedItems(Operation.Sale sale) {
-        for (Line line : sale.lines()) {
-            if (isBlocked(line.itemKey())) {
+    private Refusal.@Nullable Builder checkBlockedItems() {
+        Column keys = new Column(request.getItemKeys());
+        while (keys.hasValue()) {
+            if (isBlocked(keys.readValue())) {
                 return Refusals.of(Refusal.Code.CODE_ITEM_BLOCKED)
-                        .addAllSkus(sale.lines().stream()
-                                .mapToLong(Line::itemKey)
+                        .addAllSkus(LongStream.of(new Column(request.getItemKeys()).readAllValues())
                                 .distinct()
                                 .filter(this::isBlocked)
                                 .mapToObj(state.getCatalog()::getSku)
