@@ -167,7 +167,7 @@ public final class StoreNode implements Node {
     private void handleLeadershipChange() {
         Leader previous = leader;
         if (replica.isLeader() && previous == null) {
-            leader = new Leader(context, replica, getState(), linkResources, metrics, parser, api::sendLeaseNotices);
+            leader = new Leader(context, replica, stateMachine, linkResources, metrics, parser, api::sendLeaseNotices);
             uploader.start();
         } else if (!replica.isLeader() && previous != null) {
             stopLeader(previous);

@@ -7,6 +7,7 @@ import com.valmere.escrow.store.link.HubLink;
 import com.valmere.escrow.store.link.LinkResources;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.state.StoreStateMachine;
 
 /** The soft state of one term of leadership. It holds no durable data, and is discarded when the term ends. */
 public final class Leader {
@@ -21,12 +22,13 @@ public final class Leader {
     public Leader(
             NodeContext context,
             Replica<Result> replica,
-            StoreState state,
+            StoreStateMachine stateMachine,
             LinkResources resources,
             StoreMetrics metrics,
             AttemptParser parser,
             Runnable leaseListener) {
-        this.committer = new Committer(context.loop(), replica, state);
+        StoreState state = stateMachine.getState();
+        this.committer = new Committer(context.loop(), replica, state, stateMachine.getCommandCodec());
         this.waitingIntents = new WaitingIntents(context);
         this.link = new HubLink(context, state, committer, resources, waitingIntents::handleDecision, leaseListener);
         AttemptSubmitter submitter = new AttemptSubmitter(state, committer, link, resources.allowances());

@@ -5,6 +5,7 @@ import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.store.state.CommandCodec;
 import com.valmere.escrow.store.state.Result;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.wire.StoreCommand;
@@ -21,13 +22,15 @@ public final class Committer {
     private final EventLoop loop;
     private final Replica<Result> replica;
     private final long retentionOffsetMs;
+    private final CommandCodec codec;
     private final VersionSelector versions;
     private boolean isUpgrading;
     private boolean isStopped;
 
-    public Committer(EventLoop loop, Replica<Result> replica, StoreState state) {
+    public Committer(EventLoop loop, Replica<Result> replica, StoreState state, CommandCodec codec) {
         this.loop = loop;
         this.replica = replica;
+        this.codec = codec;
         this.versions = new VersionSelector(replica, state);
         this.retentionOffsetMs = state.getRetentionTimeMs() - loop.getMonotonicTimeMs();
     }
@@ -36,11 +39,10 @@ public final class Committer {
         if (isStopped) {
             return CompletableFuture.failedFuture(createStoppedException());
         }
-        return replica.submit(command.setFormatVersion(versions.selectVersion())
+        return replica.submit(codec.encodeCommand(command.setFormatVersion(versions.selectVersion())
                 .setWallTimeMs(loop.getWallTimeMs())
                 .setRetentionTimeMs(retentionOffsetMs + loop.getMonotonicTimeMs())
-                .build()
-                .toByteString());
+                .build()));
     }
 
     /** Upgrades even an idle store once {@code reply} allows it. Returns false if the reply's shard is too old to use. */

@@ -24,6 +24,7 @@ public final class StoreStateMachine implements StateMachine<Result> {
     private final int store;
     private final int shardCount;
     private final LogFiles files;
+    private final CommandCodec commandCodec = new CommandCodec();
     private volatile @Nullable StoreState state;
     private Runnable restartListener = () -> {};
     private Consumer<Outcome> outcomeListener = _ -> {};
@@ -62,6 +63,10 @@ public final class StoreStateMachine implements StateMachine<Result> {
     /** Returns null while a snapshot is being restored. Thread-safe. */
     public @Nullable StoreState findState() {
         return state;
+    }
+
+    public CommandCodec getCommandCodec() {
+        return commandCodec;
     }
 
     public boolean hasState() {
@@ -165,10 +170,10 @@ public final class StoreStateMachine implements StateMachine<Result> {
         }
     }
 
-    private static StoreCommand parseCommand(long index, ByteString bytes) {
+    private StoreCommand parseCommand(long index, ByteString bytes) {
         StoreCommand command;
         try {
-            command = StoreCommand.parseFrom(bytes);
+            command = commandCodec.decodeCommand(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the command at index " + index + " is malformed", e);
         }
