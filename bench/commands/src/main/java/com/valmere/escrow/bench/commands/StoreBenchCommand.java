@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +32,20 @@ final class StoreBenchCommand extends ScenarioCommand {
 
     @Mixin
     private TimeOptions time;
+
+    @Option(
+            names = "--burst-s",
+            paramLabel = "SECONDS",
+            converter = OptionTypes.PositiveSeconds.class,
+            description = "Also saturate for this long before the open-loop rate is measured.")
+    private Duration burstDuration = Duration.ZERO;
+
+    @Option(
+            names = "--peer-duration-s",
+            paramLabel = "SECONDS",
+            converter = OptionTypes.PositiveSeconds.class,
+            description = "How long to measure the floor and the peers at the open-loop rate. Default: --duration-s.")
+    private @Nullable Duration baselineDuration;
 
     @Option(
             names = "--tills",
@@ -72,7 +87,9 @@ final class StoreBenchCommand extends ScenarioCommand {
                 salesPerSecond,
                 tillCount,
                 time.warmup,
+                burstDuration,
                 time.duration,
+                Objects.requireNonNullElse(baselineDuration, time.duration),
                 saturatedDuration,
                 baselines,
                 selection.workDirectory,

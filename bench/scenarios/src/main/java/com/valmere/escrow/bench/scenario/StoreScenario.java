@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * One store at its real rate, and then saturated. The hardware's floor and each baseline are measured in the same way.
  *
  * @param settings its rate sizes the stock, and must cover the saturated phase
+ * @param burstDuration how long to saturate between the warm-up and the real rate; may be zero
+ * @param baselineDuration replaces {@code duration} for the floor and the baselines
  * @param workDirectory holds the files of the floor and of the baselines
  * @param baselineProgramDirectory holds the baselines' programs; if null, they are on the PATH
  */
@@ -37,7 +39,9 @@ public record StoreScenario(
         double salesPerSecond,
         int tillCount,
         Duration warmup,
+        Duration burstDuration,
         Duration duration,
+        Duration baselineDuration,
         Duration saturatedDuration,
         List<BaselineKind> baselines,
         Path workDirectory,
@@ -59,7 +63,13 @@ public record StoreScenario(
         ProcessCosts costs =
                 new ProcessCosts(chain.findProcesses(NodeId.ofStore(1, 1).getGroupMembers()));
         Phases own = measurePhases(
-                chain, (pacing, window) -> run.startLoad(STORES, pacing, window, true), costs, "", figures, progress);
+                chain,
+                (pacing, window) -> run.startLoad(STORES, pacing, window, true),
+                costs,
+                duration,
+                "",
+                figures,
+                progress);
         LoadResult total = run.awaitLoads();
         long saleCount = total.measurements().getCount(Latency.SALE);
         figures.putPercentage("borrow_pct", total.measurements().getCount(Latency.SALE_WITH_BORROW), saleCount);
@@ -68,7 +78,8 @@ public record StoreScenario(
         figures.putCount("checked_operations", total.acknowledgements().countOperations());
 
         progress.accept("Measuring the floor: two round trips and an fsync on two of three files.");
-        Measurements floor = CommitFloor.measureLatencies(workDirectory, salesPerSecond, duration, settings.seed());
+        Measurements floor =
+                CommitFloor.measureLatencies(workDirectory, salesPerSecond, baselineDuration, settings.seed());
         figures.putDecimal("floor_p50_ms", floor.getPercentileMs(Latency.SALE, 50));
         figures.putDecimal("floor_p99_ms", floor.getPercentileMs(Latency.SALE, 99));
         figures.putDecimal(
@@ -94,7 +105,9 @@ public record StoreScenario(
         Duration leadIn = warmup.dividedBy(WARMUP_TO_LEAD_IN);
         return SalesPlan.ofRate(WARMUP_SALES_PER_SECOND, warmup)
                 .plus(SalesPlan.ofRate(salesPerSecond, leadIn.plus(duration)))
-                .plus(SalesPlan.ofRate(2 * settings.salesPerSecond(), leadIn.plus(saturatedDuration)));
+                .plus(SalesPlan.ofRate(
+                        2 * settings.salesPerSecond(),
+                        leadIn.plus(saturatedDuration).plus(burstDuration)));
     }
 
     private Phases measureBaseline(
@@ -109,7 +122,13 @@ public record StoreScenario(
                 return loads.getLast();
             };
             Phases phases = measurePhases(
-                    chain, loadStarter, new ProcessCosts(baseline.getProcesses()), kind + "_", figures, progress);
+                    chain,
+                    loadStarter,
+                    new ProcessCosts(baseline.getProcesses()),
+                    baselineDuration,
+                    kind + "_",
+                    figures,
+                    progress);
             LoadResult total = LoadResult.merge(loads.stream().map(chain::await).toList());
             progress.accept("Checking the three nodes of " + kind + ".");
             baseline.checkNodes(total.acknowledgements(), total.errors());
@@ -122,6 +141,7 @@ public record StoreScenario(
             ProcessChain chain,
             BiFunction<Pacing, Window, CompletableFuture<LoadResult>> loadStarter,
             ProcessCosts costs,
+            Duration realRateDuration,
             String prefix,
             Figures figures,
             Consumer<String> progress) {
@@ -131,7 +151,11 @@ public record StoreScenario(
                 new Pacing.OpenLoop(_ -> WARMUP_SALES_PER_SECOND),
                 CheckedRun.createWindow(chain, warmup, Duration.ZERO)));
 
-        Window window = CheckedRun.createWindow(chain, leadIn, duration);
+        if (burstDuration.isPositive()) {
+            chain.await(loadStarter.apply(
+                    Pacing.ofSaturation(tillCount), CheckedRun.createWindow(chain, burstDuration, Duration.ZERO)));
+        }
+        Window window = CheckedRun.createWindow(chain, leadIn, realRateDuration);
         CompletableFuture<LoadResult> load = loadStarter.apply(new Pacing.OpenLoop(_ -> salesPerSecond), window);
         Duration cpuTime = measureCpuTime(chain, costs, window);
         Measurements realRate = chain.await(load).measurements();
@@ -161,6 +185,9 @@ public record StoreScenario(
         figures.putDecimal(prefix + "p99_ms", measurements.getPercentileMs(Latency.SALE, 99));
         figures.putDecimal(prefix + "p999_ms", measurements.getPercentileMs(Latency.SALE, 99.9));
         figures.putDecimal(prefix + "max_ms", measurements.getPercentileMs(Latency.SALE, 100));
+        figures.putDecimal(prefix + "covered_p99_ms", measurements.getPercentileMs(Latency.SALE_WITHOUT_BORROW, 99));
+        figures.putDecimal(prefix + "covered_max_ms", measurements.getPercentileMs(Latency.SALE_WITHOUT_BORROW, 100));
+        figures.putCount(prefix + "borrowing_sales", measurements.getCount(Latency.SALE_WITH_BORROW));
         figures.putDecimal(prefix + "cpu_ms_per_sale", cpuTime.toNanos() / 1e6 / saleCount);
         figures.putDecimal(prefix + "pss_mib", costs.readMaxPssMib());
     }
