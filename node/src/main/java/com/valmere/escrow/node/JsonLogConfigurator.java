@@ -9,7 +9,10 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
+import com.valmere.escrow.node.warmup.LeaderWarmUp;
 import com.valmere.escrow.runtime.http.Json;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +35,7 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
         appender.setContext(loggerContext);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
+        appender.addFilter(new WarmUpFilter());
         appender.start();
         Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);
@@ -40,6 +44,15 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
         // MicroRaft logs every pre-vote. The replica logs the changes of leadership itself.
         loggerContext.getLogger("io.microraft").setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    private static final class WarmUpFilter extends Filter<ILoggingEvent> {
+        @Override
+        public FilterReply decide(ILoggingEvent event) {
+            return event.getThreadName().startsWith(LeaderWarmUp.LOOP_THREAD_NAME)
+                    ? FilterReply.DENY
+                    : FilterReply.NEUTRAL;
+        }
     }
 
     private static final class JsonLayout extends LayoutBase<ILoggingEvent> {

@@ -1,11 +1,13 @@
 package com.valmere.escrow.node;
 
 import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.node.warmup.LeaderWarmUp;
 import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.router.Router;
+import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.LocalDisk;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.PrometheusMetrics;
@@ -35,6 +37,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final long DRAIN_POLL_INTERVAL_MS = 10;
 
     private final NodeConfig config;
+    private final boolean isTls;
     private final NettyEventLoop loop;
 
     /**
@@ -58,6 +61,7 @@ public final class NodeProcess implements AutoCloseable {
     public NodeProcess(NodeConfig config, BiConsumer<String, Throwable> haltHandler) throws IOException {
         boolean isStore = config.id().role() == NodeId.Role.STORE;
         this.config = config;
+        isTls = !config.httpListenAddress().isLoopback();
         credentials = new CredentialsFile(config.id(), Path.of(config.credentialsFile()));
         lock = new DataDirectoryLock(Path.of(config.dataDirectory()));
         loop = new NettyEventLoop(isStore ? STORE_BACKGROUND_THREAD_COUNT : HUB_BACKGROUND_THREAD_COUNT, haltHandler);
@@ -72,7 +76,6 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Binds both ports, creates the node on the event loop, and only then accepts connections. */
     public void start(Function<NodeContext, Node> nodeFactory) throws IOException {
-        boolean isTls = !config.httpListenAddress().isLoopback();
         List<Channel> listeners = List.of(
                 networkLoop.getSockets().bind(config.peerListenAddress(), network::acceptConnection),
                 loop.getSockets()
@@ -153,5 +156,8 @@ public final class NodeProcess implements AutoCloseable {
         startedNode.registerRoutes(router);
         credentials.watchFile(loop, () -> networkLoop.execute(network::closeRevokedConnections));
         ProcessMetrics.register(metrics, config, startedNode, credentials);
+        if (startedNode instanceof StoreNode store) {
+            LeaderWarmUp.schedule(loop, store, credentials::getAuthenticator, isTls);
+        }
     }
 }

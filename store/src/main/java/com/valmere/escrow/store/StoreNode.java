@@ -136,6 +136,10 @@ public final class StoreNode implements Node {
         return stateMachine.getState();
     }
 
+    public boolean isLeader() {
+        return replica.isLeader();
+    }
+
     @Override
     public void registerRoutes(Routes routes) {
         api.registerRoutes(routes);

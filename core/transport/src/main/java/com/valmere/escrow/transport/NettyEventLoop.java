@@ -65,7 +65,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         this("node-loop", maxBackgroundThreadCount, ioThreadCount, haltHandler);
     }
 
-    private NettyEventLoop(
+    public NettyEventLoop(
             String threadName,
             int maxBackgroundThreadCount,
             int ioThreadCount,

@@ -39,14 +39,7 @@ public final class Sockets {
         if (socketAddress.isUnresolved()) {
             throw new IOException("cannot listen on " + address + ": the host name does not resolve");
         }
-        ChannelFuture binding = new ServerBootstrap()
-                .group(group)
-                .channelFactory(Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.AUTO_READ, false)
-                .childHandler(createInitializer(initializer))
-                .bind(socketAddress)
-                .awaitUninterruptibly();
+        ChannelFuture binding = bindSocket(socketAddress, initializer);
         if (!binding.isSuccess()) {
             String reason = String.valueOf(binding.cause().getMessage());
             throw new IOException(
@@ -55,6 +48,15 @@ public final class Sockets {
                                     + " is already in use. Stop the process that listens there, or configure another port."
                             : "cannot listen on " + address + ": " + reason,
                     binding.cause());
+        }
+        return binding.channel();
+    }
+
+    /** Like {@link #bind}, on a port that the kernel chooses. */
+    public Channel bindFreeLoopbackPort(Consumer<SocketChannel> initializer) throws IOException {
+        ChannelFuture binding = bindSocket(new InetSocketAddress(Address.LOOPBACK_HOST, 0), initializer);
+        if (!binding.isSuccess()) {
+            throw new IOException("cannot listen on " + Address.LOOPBACK_HOST, binding.cause());
         }
         return binding.channel();
     }
@@ -72,6 +74,17 @@ public final class Sockets {
                 threadCount,
                 new DefaultThreadFactory(name),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    private ChannelFuture bindSocket(InetSocketAddress socketAddress, Consumer<SocketChannel> initializer) {
+        return new ServerBootstrap()
+                .group(group)
+                .channelFactory(Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.AUTO_READ, false)
+                .childHandler(createInitializer(initializer))
+                .bind(socketAddress)
+                .awaitUninterruptibly();
     }
 
     private static ChannelInitializer<SocketChannel> createInitializer(Consumer<SocketChannel> initializer) {

@@ -73,6 +73,27 @@ public final class Authenticator {
                 .build();
     }
 
+    private Authenticator(Authenticator original, List<AcceptedToken> tokens) {
+        this.node = original.node;
+        this.certificate = original.certificate;
+        this.authorities = original.authorities;
+        this.minGenerations = original.minGenerations;
+        this.tokens = tokens;
+        this.peerClientContext = original.peerClientContext;
+        this.peerServerContext = original.peerServerContext;
+        this.httpsContext = original.httpsContext;
+    }
+
+    /** Returns a copy that accepts {@code token} and no other. */
+    public Authenticator withOnlyToken(TokenRole role, String token) {
+        return new Authenticator(this, List.of(new AcceptedToken(role, Sha256.computeDigest(token))));
+    }
+
+    /** Returns the client's end of {@link #createHttpsHandler}. */
+    public SslHandler createHttpsClientHandler(ByteBufAllocator allocator) {
+        return peerClientContext.newHandler(allocator);
+    }
+
     /** The peer's certificate is verified off the event loop: a new leader's cold JVM takes over 100 ms for that. */
     public SslHandler createPeerHandler(ByteBufAllocator allocator, boolean isDialer) {
         return (isDialer ? peerClientContext : peerServerContext).newHandler(allocator, ForkJoinPool.commonPool());

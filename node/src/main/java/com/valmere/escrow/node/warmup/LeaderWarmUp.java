@@ -1,0 +1,116 @@
+package com.valmere.escrow.node.warmup;
+
+import com.valmere.escrow.protocol.OperationType;
+import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.router.Router;
+import com.valmere.escrow.store.StoreNode;
+import com.valmere.escrow.transport.NettyEventLoop;
+import com.valmere.escrow.transport.security.Authenticator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a leader's whole sale path once in a follower's process. Without it, a new leader interprets that path, and its
+ * sales take several times as long. See journal/leader-warm-up.md.
+ */
+public final class LeaderWarmUp {
+    /** The thread whose log messages concern the warm-up's nodes, and not the node of the process. */
+    public static final String LOOP_THREAD_NAME = "warm-up-loop";
+
+    /** Takes a method that runs once a sale through both compilers. */
+    private static final int SALE_COUNT = 3_000;
+
+    /** A store that does not sell needs no warm-up, and a start stays cheap. */
+    private static final int START_EVENT_COUNT = 100;
+
+    /** The pause after a sale as a multiple of its duration, so a busy machine gets less of the work. */
+    private static final int PAUSE_FACTOR = 2;
+
+    private static final long CHECK_INTERVAL_MS = 1_000;
+    private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_ELECTION_POLL_COUNT = 600;
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWarmUp.class);
+
+    private final StoreNode node;
+    private final Supplier<Authenticator> authenticator;
+    private final boolean isTls;
+    private final EventLoop.Timer timer;
+    private long initialPosition = Long.MAX_VALUE;
+
+    private LeaderWarmUp(EventLoop loop, StoreNode node, Supplier<Authenticator> authenticator, boolean isTls) {
+        this.node = node;
+        this.authenticator = authenticator;
+        this.isTls = isTls;
+        this.timer = loop.scheduleRepeatedly(CHECK_INTERVAL_MS, this::startIfDue);
+    }
+
+    /** Call it on {@code loop}, which runs {@code node}. {@code isTls} is whether tills use HTTPS. */
+    public static void schedule(EventLoop loop, StoreNode node, Supplier<Authenticator> authenticator, boolean isTls) {
+        new LeaderWarmUp(loop, node, authenticator, isTls);
+    }
+
+    /** Blocks for {@code saleCount} sales, and returns how many were accepted. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+    static int sellBaskets(Authenticator authenticator, boolean isTls, int saleCount)
+            throws IOException, InterruptedException {
+        CompletableFuture<Void> halted = new CompletableFuture<>();
+        try (NettyEventLoop loop =
+                new NettyEventLoop(LOOP_THREAD_NAME, 1, 1, (_, cause) -> halted.completeExceptionally(cause))) {
+            loop.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
+            WarmUpTill till = new WarmUpTill(loop, startStore(loop), authenticator, isTls);
+            int acceptedCount = 0;
+            for (int sequence = 0; sequence < saleCount && !halted.isDone(); sequence++) {
+                long startNs = System.nanoTime();
+                acceptedCount += till.sellBasket(sequence) == OperationType.SALE.getSuccessStatus() ? 1 : 0;
+                TimeUnit.NANOSECONDS.sleep(PAUSE_FACTOR * (System.nanoTime() - startNs));
+            }
+            if (halted.isDone()) {
+                throw new IOException("a node of the warm-up has halted", halted.exceptionNow());
+            }
+            return acceptedCount;
+        }
+    }
+
+    private static Router startStore(EventLoop loop) throws IOException, InterruptedException {
+        WarmUpStore store =
+                CompletableFuture.supplyAsync(() -> new WarmUpStore(loop), loop).join();
+        for (int i = 0; i < MAX_ELECTION_POLL_COUNT; i++) {
+            Thread.sleep(ELECTION_POLL_INTERVAL);
+            Router router = CompletableFuture.supplyAsync(store::createLeaderRouter, loop)
+                    .join();
+            if (router != null) {
+                return router;
+            }
+        }
+        throw new IOException("the store of the warm-up has elected no leader, or received no catalog");
+    }
+
+    private void startIfDue() {
+        if (!node.isReady()) {
+            return;
+        }
+        long position = node.getState().getLog().getPosition();
+        initialPosition = Math.min(initialPosition, position);
+        if (position - initialPosition >= START_EVENT_COUNT) {
+            timer.cancel();
+            if (!node.isLeader()) {
+                Thread.ofPlatform().name("warm-up-till").daemon().start(this::runWarmUp);
+            }
+        }
+    }
+
+    private void runWarmUp() {
+        try {
+            LOGGER.info(
+                    "warmed up the leader's code with {} sales in memory",
+                    sellBaskets(authenticator.get(), isTls, SALE_COUNT));
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LOGGER.warn("the warm-up failed, so this node's first sales as a leader will be slower", e);
+        }
+    }
+}
