@@ -326,7 +326,7 @@ class HubLinkTest {
         store.setHubLink(LinkConditions.LOCAL.withRoundTripMs(800));
         store.cutLink();
         store.sellItem("milk", 1);
-        store.waitForMode("partitioned");
+        store.waitForPartition();
         for (int i = 0; i < 100; i++) {
             store.sellItem("milk", 2);
         }

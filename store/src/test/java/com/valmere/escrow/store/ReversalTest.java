@@ -37,7 +37,8 @@ class ReversalTest {
 
     @Test
     void aVoidInACutRefillsTheSlices() {
-        store.partitionStore();
+        store.cutLink();
+        store.waitForPartition();
         voidSale(sellWithPoints(1_000, 0, 100));
 
         assertThat(store.getSlice("cheese")).isEqualTo(1_000);

@@ -186,6 +186,15 @@ final class StoreFixture {
         waitForMode("partitioned");
     }
 
+    /** The store's mode is partitioned as soon as one lease has lapsed, so this also waits for the other shard's. */
+    void waitForPartition() {
+        waitForMode("partitioned");
+        simulator.runUntil(() -> nodes.values().stream()
+                .anyMatch(node -> node.isLeader()
+                        && !node.getState().getSession(1).isLive()
+                        && !node.getState().getSession(2).isLive()));
+    }
+
     void reconnectStore() {
         simulator.getNetwork().healAll();
         waitForMode("connected");

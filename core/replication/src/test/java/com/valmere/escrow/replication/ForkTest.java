@@ -273,6 +273,8 @@ class ForkTest {
         // While paused, it would still be found as the leader.
         group.members.remove(intact);
         reverted.host.crash();
+        // A heartbeat that is still in flight would reveal the rollback to the lagging member, and prevent the fork.
+        group.simulator.runFor(10);
         reverted.host.replaceDisk(machineSnapshot);
         reverted.start();
         lagging.start();

@@ -104,6 +104,8 @@ class SurvivingDiskTest {
         survivor = group.awaitLeader();
         peers = group.getOthers(survivor);
         group.commitCommands(50);
+        // The followers alone are a quorum, so the last answer may precede the write of the survivor.
+        group.simulator.runFor(10);
     }
 
     private void promoteSurvivor() throws IOException {
