@@ -13,22 +13,61 @@ import org.junit.jupiter.api.Test;
 class StoreCollectorTest {
     @Test
     void aStoreCollectsPromotedGarbageWithoutAFullCollection() throws IOException, InterruptedException {
+        // With a larger young generation, no array would live long enough to be promoted.
+        assertThat(findFirstLine(Allocator.class, "-XX:MaxNewSize=48m", "(Mixed)"))
+                .contains("(Mixed)");
+    }
+
+    @Test
+    void theHeapGrowsUnderLoadAndShrinksWithoutAFullCollection() throws IOException, InterruptedException {
+        assertThat(JvmOptions.STORE_OPTIONS).anyMatch(option -> option.startsWith("-XX:G1PeriodicGCInterval="));
+        assertThat(findFirstLine(Burst.class, "-XX:G1PeriodicGCInterval=200", Burst.END_LINE))
+                .isEqualTo(Burst.END_LINE);
+    }
+
+    /** Runs {@code mainClass} as a store, until a line of its output has {@code text} or reports a full collection. */
+    private static String findFirstLine(Class<?> mainClass, String option, String text)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("-XX:+UnlockDiagnosticVMOptions");
         command.addAll(JvmOptions.STORE_OPTIONS);
-        command.addAll(List.of("-Xlog:gc", "-cp", System.getProperty("java.class.path"), Allocator.class.getName()));
+        command.addAll(List.of(option, "-Xlog:gc", "-cp", System.getProperty("java.class.path"), mainClass.getName()));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-
         try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
-            String firstOldCollection = output.lines()
-                    .filter(line -> line.contains("(Mixed)") || line.contains("Pause Full"))
+            return output.lines()
+                    .filter(line -> line.contains(text) || line.contains("Pause Full"))
                     .findFirst()
                     .orElseThrow();
-
-            assertThat(firstOldCollection).contains("(Mixed)");
         } finally {
             process.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Allocates until the free heap is twice the initial heap, and then waits until less than that is committed. */
+    static final class Burst {
+        static final String END_LINE = "the heap has grown and shrunk";
+        private static final int MAX_ARRAY_COUNT = 1 << 26;
+        private static final int MAX_POLL_COUNT = 1_200;
+        private static final byte[][] LIVE_ARRAYS = new byte[20_000][];
+
+        private Burst() {}
+
+        public static void main(String[] arguments) throws InterruptedException {
+            Runtime runtime = Runtime.getRuntime();
+            long thresholdBytes = 2 * runtime.totalMemory();
+            for (int i = 0; i % LIVE_ARRAYS.length != 0 || runtime.freeMemory() < thresholdBytes; i++) {
+                if (i == MAX_ARRAY_COUNT) {
+                    return;
+                }
+                LIVE_ARRAYS[i % LIVE_ARRAYS.length] = new byte[256];
+            }
+            for (int i = 0; i < MAX_POLL_COUNT; i++) {
+                Thread.sleep(50);
+                if (runtime.totalMemory() < thresholdBytes) {
+                    System.out.println(END_LINE);
+                }
+            }
         }
     }
 

@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
@@ -54,7 +55,7 @@ public final class Sockets {
 
     /** Like {@link #bind}, on a port that the kernel chooses. */
     public Channel bindFreeLoopbackPort(Consumer<SocketChannel> initializer) throws IOException {
-        ChannelFuture binding = bindSocket(new InetSocketAddress(Address.LOOPBACK_HOST, 0), initializer);
+        ChannelFuture binding = bindSocket(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), initializer);
         if (!binding.isSuccess()) {
             throw new IOException("cannot listen on " + Address.LOOPBACK_HOST, binding.cause());
         }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,22 @@ class NettyEventLoopTest {
         });
 
         waitForEvents("first", "second", "third");
+    }
+
+    @Test
+    void runsALogWriteWhileEveryBackgroundThreadIsBusy() throws Exception {
+        try (NettyEventLoop busyLoop = new NettyEventLoop(1, (_, _) -> {})) {
+            Object lock = new Object();
+            synchronized (lock) {
+                busyLoop.runInBackground(() -> {
+                    synchronized (lock) {
+                        return null;
+                    }
+                });
+                CompletableFuture<String> write = busyLoop.runLogWrite(() -> "written");
+                assertThat(write.get(1, TimeUnit.MINUTES)).isEqualTo("written");
+            }
+        }
     }
 
     @ParameterizedTest

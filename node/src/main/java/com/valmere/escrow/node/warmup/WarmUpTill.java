@@ -110,12 +110,16 @@ final class WarmUpTill {
 
     /** Netty's response decoder shares its code with the server's request decoder, and would distort its profile. */
     private final class StatusReader extends SimpleChannelInboundHandler<ByteBuf> {
+        private final StringBuilder text = new StringBuilder();
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-            String text = input.toString(StandardCharsets.US_ASCII);
-            if (text.startsWith(STATUS_PREFIX)) {
-                statuses.add(
-                        Integer.parseInt(text, STATUS_PREFIX.length(), STATUS_PREFIX.length() + STATUS_LENGTH, 10));
+            int statusStart =
+                    text.append(input.toString(StandardCharsets.US_ASCII)).indexOf(STATUS_PREFIX)
+                            + STATUS_PREFIX.length();
+            if (statusStart >= STATUS_PREFIX.length() && statusStart + STATUS_LENGTH <= text.length()) {
+                statuses.add(Integer.parseInt(text, statusStart, statusStart + STATUS_LENGTH, 10));
+                text.setLength(0);
             }
         }
     }
