@@ -50,3 +50,4 @@ The disaster runs gained forked archives, shards from different backups, and pro
 | The repair of a fork moved a range's last operation. That looked like a lost archive, so an earlier branch's two sales were assumed merged, and their retries were subtracted. | Only a changed digest means a loss. |
 | An old copy had a retry of a sale whose own log and archive were lost. It was recorded after the range had ended, so it counted again. | The range's identities also show what is merged, if none of their holes was filled. |
 | A store's clock was set back by 9 hours before a rollback. Its whole earlier history was then "recorded after" the shard's last event, and counted twice. | A later branch is a suffix, so only the operations after the last one with a fitting time can belong to it. |
+| A repeated salvage repaired a fork before it read the store's log, and assumed the wrong branch. The log then equalled the history, so the page with the proof was skipped. | No page of a range with assumptions is skipped. |

@@ -128,6 +128,12 @@ final class MergeExceptions {
         return provenByPosition.containsKey(position) || assumedByPosition.containsKey(position);
     }
 
+    boolean hasAssumptions(MergedRange range) {
+        return !assumedByPosition
+                .subMap(range.getAfterPosition() + 1, range.getLastPosition() + 1)
+                .isEmpty();
+    }
+
     boolean isProven(long afterPosition, long lastPosition) {
         return provenRanges.containsRange(afterPosition, lastPosition);
     }

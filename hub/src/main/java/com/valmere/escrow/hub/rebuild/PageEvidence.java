@@ -77,6 +77,7 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
     /** Returns whether the shard may have merged another branch than the history's, so that no page may be skipped. */
     boolean needsEveryPage() {
         return range.getIsHistoryChanged()
+                || range.getHasAssumptions()
                 || isHistoryLater()
                 || (findLastStamp().isPresent() && range.hasLastEvent() && !hasLastEvent());
     }

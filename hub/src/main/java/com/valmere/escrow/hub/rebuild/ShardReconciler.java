@@ -80,10 +80,10 @@ final class ShardReconciler {
         }
         changesGaps = exceptions.hasUncommittedChanges();
         for (MergedRange range : MergedRanges.listRanges(shard)) {
-            putRange(
-                    isHistoryChanged
-                            ? range.toBuilder().setIsHistoryChanged(true).build()
-                            : range);
+            putRange(range.toBuilder()
+                    .setIsHistoryChanged(isHistoryChanged || range.getIsHistoryChanged())
+                    .setHasAssumptions(exceptions.hasAssumptions(range))
+                    .build());
         }
         for (MergedRange range : rangeByLastPosition.values()) {
             if (range.getIsHistoryChanged() && history.hasLostOperation(range.getLastOperation())) {

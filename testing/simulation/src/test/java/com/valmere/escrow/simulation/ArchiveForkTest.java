@@ -178,6 +178,25 @@ class ArchiveForkTest extends SalvageFixture {
     }
 
     @Test
+    void mergedBranchsLogCorrectsWhatAnEarlierRepairAssumed() throws IOException {
+        for (int i = 0; i < SALE_COUNT_ABOVE_ONE_PAGE; i++) {
+            sellItems(1, 1);
+        }
+        forkArchive(3, () -> sellItems(1, 1), () -> {
+            recordRefusal();
+            lastSequence++;
+            sellItems(1, 10);
+        });
+        List<StoppedLog> logs = copyLogs();
+        rebuildStore(List.of());
+
+        salvage.restartStores(List.of(1), logs);
+        runAudit("?book_gaps=1");
+
+        assertBalances(SALE_COUNT_ABOVE_ONE_PAGE + 11);
+    }
+
+    @Test
     void unreportedSaleThatTheArchiveSkippedIsNotSubtractedBeforeItsSalvage() throws IOException {
         client.await(createSale(100));
         simulator.runFor(UPLOAD_TIME_MS);
