@@ -35,8 +35,9 @@ public final class AllowanceReplica {
         int maxSupersededFileCount = context.id().role() == NodeId.Role.HUB ? MAX_SUPERSEDED_FILE_COUNT : 0;
         try {
             for (int shard = 1; shard <= context.shardCount(); shard++) {
-                shards.add(new ShardAllowances(
-                        context.loop(), openShardDirectory(context.disk(), shard), shard, maxSupersededFileCount));
+                SegmentLog log = new SegmentLog(
+                        openShardDirectory(context.disk(), shard), context.shardCount(), maxSupersededFileCount);
+                shards.add(new ShardAllowances(context.loop(), shard, log));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create the directory " + DIRECTORY_NAME, e);

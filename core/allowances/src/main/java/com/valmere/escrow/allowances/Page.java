@@ -84,12 +84,7 @@ public final class Page {
             return LongArrays.EMPTY_ARRAY;
         }
         long[] gaps = decodeColumn(body.getKeyGaps(), body.getGapSizeBytes());
-        long[] keys = new long[gaps.length + 1];
-        keys[0] = body.getFirstKey();
-        for (int i = 0; i < gaps.length; i++) {
-            keys[i + 1] = keys[i] + gaps[i];
-        }
-        return keys;
+        return KeyGaps.computeKeys(body.getFirstKey(), gaps, body.getGapShardCount());
     }
 
     /** Returns the allowances of the page's {@code keyCount} keys. */
@@ -108,12 +103,13 @@ public final class Page {
         if (body.getVersion() == UNCOMPRESSED_VERSION) {
             return this;
         }
-        long[] gaps = ColumnCodec.decodeColumn(body.getKeyGaps(), MAX_ENTRY_COUNT);
+        long[] gaps = KeyGaps.computeGaps(decodeKeys(), 0);
         long gapBits = Arrays.stream(gaps).reduce(0, (bits, gap) -> bits | gap);
         int gapSizeBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(gapBits), Byte.SIZE);
         long[] levelIndexes = ColumnCodec.decodeColumn(body.getLevelIndexes(), MAX_ENTRY_COUNT);
         return of(body.toBuilder()
                 .setVersion(UNCOMPRESSED_VERSION)
+                .clearGapShardCount()
                 .setGapSizeBytes(gapSizeBytes)
                 .setKeyGaps(encodeFixedWidth(gaps, gapSizeBytes))
                 .setLevelIndexes(encodeFixedWidth(levelIndexes, Byte.BYTES))

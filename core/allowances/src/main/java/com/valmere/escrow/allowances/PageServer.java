@@ -23,8 +23,8 @@ final class PageServer {
     /** Directives overtake pages only between two messages. This is 90 ms at 3 Mbit/s. */
     private static final int MESSAGE_SIZE_BYTES = 32 << 10;
 
-    /** 2.5 Gbit/s for all nodes of a hub together, which sends 12 million allowances to 600 stores in under 30 s. */
-    private static final long HUB_BYTES_PER_MS = 312_500;
+    /** 1.5 Gbit/s for all nodes of a hub together, which sends 12 million consecutive accounts to 600 stores in 25 s. */
+    private static final long HUB_BYTES_PER_MS = 187_500;
 
     /** 256 kbit/s. */
     private static final int SLOWEST_LINK_BYTES_PER_MS = 32;

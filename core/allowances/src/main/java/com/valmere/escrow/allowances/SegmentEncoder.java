@@ -19,6 +19,7 @@ public final class SegmentEncoder {
         void accept(Page page) throws IOException;
     }
 
+    private final int shardCount;
     private final PageSink sink;
     private final PageBody.Builder body;
     private final long[] keys = new long[Page.MAX_ENTRY_COUNT];
@@ -26,7 +27,8 @@ public final class SegmentEncoder {
     private final Long2IntOpenHashMap indexByLevel = new Long2IntOpenHashMap();
     private int entryCount;
 
-    SegmentEncoder(long fromIndex, long toIndex, PageSink sink) {
+    SegmentEncoder(int shardCount, long fromIndex, long toIndex, PageSink sink) {
+        this.shardCount = shardCount;
         this.sink = sink;
         this.body = PageBody.newBuilder()
                 .setVersion(Page.VERSION)
@@ -35,7 +37,7 @@ public final class SegmentEncoder {
     }
 
     /** Encodes the changes in {@code (fromIndex, toIndex]}: parallel arrays, in which the last allowance of a key counts. */
-    public static List<Page> encode(long fromIndex, long toIndex, long[] accountKeys, long[] allowances)
+    public static List<Page> encode(int shardCount, long fromIndex, long toIndex, long[] accountKeys, long[] allowances)
             throws IOException {
         // Flipping the sign bit makes a signed sort produce unsigned order.
         long[] sortKeys =
@@ -43,7 +45,7 @@ public final class SegmentEncoder {
         int[] order = IntStream.range(0, accountKeys.length).toArray();
         LongArrays.radixSortIndirect(order, sortKeys, true);
         List<Page> pages = new ArrayList<>();
-        SegmentEncoder encoder = new SegmentEncoder(fromIndex, toIndex, pages::add);
+        SegmentEncoder encoder = new SegmentEncoder(shardCount, fromIndex, toIndex, pages::add);
         for (int i = 0; i < order.length; i++) {
             if (i + 1 == order.length || accountKeys[order[i + 1]] != accountKeys[order[i]]) {
                 encoder.add(accountKeys[order[i]], allowances[order[i]]);
@@ -74,8 +76,9 @@ public final class SegmentEncoder {
     }
 
     private void emitPage(long lastKey) throws IOException {
-        long[] gaps = new long[Math.max(0, entryCount - 1)];
-        Arrays.setAll(gaps, i -> keys[i + 1] - keys[i]);
+        long[] pageKeys = Arrays.copyOf(keys, entryCount);
+        body.setGapShardCount(shardCount > 1 && KeyGaps.isDense(pageKeys) ? shardCount : 0);
+        long[] gaps = KeyGaps.computeGaps(pageKeys, body.getGapShardCount());
         sink.accept(Page.of(body.setLastKey(lastKey)
                 .setFirstKey(keys[0])
                 .setKeyGaps(ColumnCodec.encodeColumn(gaps))

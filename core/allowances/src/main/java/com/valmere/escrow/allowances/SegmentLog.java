@@ -26,13 +26,15 @@ final class SegmentLog {
     private static final int MAX_MERGE_RATIO = 4;
 
     private final Disk disk;
+    private final int shardCount;
     private final List<SegmentFile> files = new ArrayList<>();
     private final List<DiskFile> retiredFiles = new ArrayList<>();
     private final SupersededFiles supersededFiles;
     private long nextFileNumber;
 
-    SegmentLog(Disk disk, int maxSupersededFileCount) {
+    SegmentLog(Disk disk, int shardCount, int maxSupersededFileCount) {
         this.disk = disk;
+        this.shardCount = shardCount;
         this.supersededFiles = new SupersededFiles(maxSupersededFileCount, retiredFiles::add);
     }
 
@@ -174,7 +176,7 @@ final class SegmentLog {
         SegmentFile merged =
                 new SegmentFile(older.getName(), output, segments.getFirst().fromIndex());
         try {
-            SegmentMerger.merge(segments, merged::append);
+            SegmentMerger.merge(shardCount, segments, merged::append);
             output.sync();
             disk.move(MERGE_FILE_NAME, disk, older.getName());
             disk.syncDirectory();

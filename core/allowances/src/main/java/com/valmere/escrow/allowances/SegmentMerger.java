@@ -10,9 +10,9 @@ final class SegmentMerger {
     private SegmentMerger() {}
 
     /** {@code segments} are oldest first, and only the first may be full. The newest allowance of an account wins. */
-    static void merge(List<Segment> segments, SegmentEncoder.PageSink sink) throws IOException {
+    static void merge(int shardCount, List<Segment> segments, SegmentEncoder.PageSink sink) throws IOException {
         SegmentEncoder encoder = new SegmentEncoder(
-                segments.getFirst().fromIndex(), segments.getLast().toIndex(), sink);
+                shardCount, segments.getFirst().fromIndex(), segments.getLast().toIndex(), sink);
         PriorityQueue<Reader> readers = new PriorityQueue<>();
         for (Segment segment : segments) {
             Reader reader = new Reader(segment);

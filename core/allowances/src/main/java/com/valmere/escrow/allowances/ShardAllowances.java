@@ -1,7 +1,6 @@
 package com.valmere.escrow.allowances;
 
 import com.google.protobuf.ByteString;
-import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
@@ -31,10 +30,10 @@ final class ShardAllowances {
     private boolean needsLoad;
 
     /** Blocks until the files are loaded, so that a node that restarts during a cut has its allowances at once. */
-    ShardAllowances(EventLoop loop, Disk disk, int shard, int maxSupersededFileCount) {
+    ShardAllowances(EventLoop loop, int shard, SegmentLog log) {
         this.loop = loop;
         this.shard = shard;
-        this.log = new SegmentLog(disk, maxSupersededFileCount);
+        this.log = log;
         try {
             log.load();
             installView();

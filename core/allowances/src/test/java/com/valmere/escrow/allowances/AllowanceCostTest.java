@@ -74,7 +74,8 @@ class AllowanceCostTest {
                     .toArray();
             long[] allowances =
                     random.longs(keys.length, 1, 26).map(level -> level * 20).toArray();
-            simulator.await(hub.append(shard, SegmentEncoder.encode(ledgerIndex, ledgerIndex + 1, keys, allowances)));
+            simulator.await(hub.append(
+                    shard, SegmentEncoder.encode(SHARD_COUNT, ledgerIndex, ledgerIndex + 1, keys, allowances)));
         }
         ledgerIndex++;
     }

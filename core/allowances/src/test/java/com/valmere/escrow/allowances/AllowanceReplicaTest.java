@@ -95,7 +95,7 @@ class AllowanceReplicaTest {
                 .map(key -> allowanceHistories.get(key).lastEntry().getValue())
                 .toArray();
         simulator.await(replicas.get(hub)
-                .append(1, SegmentEncoder.encode(fromIndex, changedKeysByIndex.size(), keys, allowances)));
+                .append(1, SegmentEncoder.encode(1, fromIndex, changedKeysByIndex.size(), keys, allowances)));
     }
 
     private void publishAtAllHubs() throws IOException {
@@ -260,8 +260,8 @@ class AllowanceReplicaTest {
         };
         Disk disk = (Disk)
                 Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failFirstDeletion);
-        ShardAllowances directory = new ShardAllowances(context.loop(), disk, 1, 0);
-        simulator.await(directory.append(SegmentEncoder.encode(0, 7, new long[] {1L << 32}, new long[] {500})));
+        ShardAllowances directory = new ShardAllowances(context.loop(), 1, new SegmentLog(disk, 1, 0));
+        simulator.await(directory.append(SegmentEncoder.encode(1, 0, 7, new long[] {1L << 32}, new long[] {500})));
         assertThat(disk.listFiles()).isNotEmpty();
 
         simulator.await(directory.clear());
@@ -271,7 +271,7 @@ class AllowanceReplicaTest {
 
     @Test
     void pageFormatIsStable() throws IOException {
-        Page page = SegmentEncoder.encode(3, 7, new long[] {(1L << 32) + 300, 1L << 32}, new long[] {0, 500})
+        Page page = SegmentEncoder.encode(1, 3, 7, new long[] {(1L << 32) + 300, 1L << 32}, new long[] {0, 500})
                 .getFirst();
 
         assertThat(HexFormat.of().formatHex(page.decompress().getFrame().toByteArray()))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.allowances.wire.PageBody;
+import com.valmere.escrow.protocol.Keys;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,7 +30,7 @@ class PageFormatTest {
 
     @Test
     void writesTheGoldenPageOfVersion2() throws IOException {
-        Page page = SegmentEncoder.encode(3, 9, new long[] {306, 6, 5, 6}, new long[] {500, 80, 500, 96})
+        Page page = SegmentEncoder.encode(1, 3, 9, new long[] {306, 6, 5, 6}, new long[] {500, 80, 500, 96})
                 .getFirst();
 
         assertThat(HexFormat.of().formatHex(page.getFrame().toByteArray())).isEqualTo(GOLDEN_PAGE_OF_VERSION_2);
@@ -44,12 +45,28 @@ class PageFormatTest {
         long[] allowances = LongStream.range(0, keys.length)
                 .map(i -> Long.MAX_VALUE - i % 255)
                 .toArray();
-        Page compressed = SegmentEncoder.encode(0, 1, keys, allowances).getFirst();
+        Page compressed = SegmentEncoder.encode(1, 0, 1, keys, allowances).getFirst();
 
         for (Page page : List.of(compressed, Page.parse(compressed.decompress().getFrame()))) {
             assertThat(page.decodeKeys()).isEqualTo(keys);
             assertThat(page.decodeAllowances(keys.length)).isEqualTo(allowances);
         }
+    }
+
+    @Test
+    void consecutiveAccountsTakeNoBytesForTheirKeys() throws IOException {
+        long firstKey = Keys.ofAccount("7000000000");
+        long[] keys = LongStream.iterate(firstKey, key -> key + 1)
+                .filter(key -> Keys.getShard(key, 8) == 3 && key % 500 != 0)
+                .limit(Page.MAX_ENTRY_COUNT)
+                .toArray();
+        long[] allowances = LongStream.generate(() -> 500).limit(keys.length).toArray();
+
+        Page page = SegmentEncoder.encode(8, 0, 1, keys, allowances).getFirst();
+
+        assertThat(page.getFrame().size()).isLessThan(keys.length / Byte.SIZE);
+        assertThat(page.decodeKeys()).isEqualTo(keys);
+        assertThat(Page.parse(page.decompress().getFrame()).decodeKeys()).isEqualTo(keys);
     }
 
     @Test

@@ -149,8 +149,8 @@ public final class AllowancePublisher implements AllowanceListener {
         LongArrayList keys = changedKeys;
         LongArrayList allowances = changedAllowances;
         return context.loop()
-                .runInBackground(
-                        () -> SegmentEncoder.encode(fromIndex, toIndex, keys.toLongArray(), allowances.toLongArray()));
+                .runInBackground(() -> SegmentEncoder.encode(
+                        context.shardCount(), fromIndex, toIndex, keys.toLongArray(), allowances.toLongArray()));
     }
 
     private CompletableFuture<List<Page>> encodeAllAllowances() {
@@ -164,7 +164,11 @@ public final class AllowancePublisher implements AllowanceListener {
                         allowances.add(allowance);
                     });
                     return SegmentEncoder.encode(
-                            0, view.getLedgerIndex(), accountKeys.toLongArray(), allowances.toLongArray());
+                            context.shardCount(),
+                            0,
+                            view.getLedgerIndex(),
+                            accountKeys.toLongArray(),
+                            allowances.toLongArray());
                 })
                 .whenComplete((_, _) -> view.close());
     }

@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.api.ImportParser.ShardCommand;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
-import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.EventLoop;
@@ -14,13 +13,13 @@ import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Loads batches of products, stock, accounts and demand. A batch is validated whole, but its commands commit one by one;
@@ -31,6 +30,9 @@ final class ImportEndpoints {
 
     private final EventLoop loop;
     private final Shards shards;
+    /** A store is never removed from the ledger. */
+    private final Set<Integer> knownStores = new HashSet<>();
+
     private int runningImportCount;
 
     ImportEndpoints(EventLoop loop, Shards shards) {
@@ -99,7 +101,7 @@ final class ImportEndpoints {
 
     /** Every shard has a session for every store, so this queries a shard to which the batch is sent anyway. */
     private CompletableFuture<Void> checkStores(Batch batch) {
-        if (batch.fieldsByStore().isEmpty()) {
+        if (knownStores.containsAll(batch.fieldsByStore().keySet())) {
             return CompletableFuture.completedFuture(null);
         }
         LedgerQuery query = LedgerQuery.newBuilder()
@@ -108,11 +110,9 @@ final class ImportEndpoints {
         return shards.client()
                 .query(batch.commands().getFirst().shard(), query, false)
                 .thenAccept(result -> {
-                    Set<Integer> stores = result.getSessionsList().stream()
-                            .map(SessionView::getStore)
-                            .collect(Collectors.toSet());
+                    result.getSessionsList().forEach(session -> knownStores.add(session.getStore()));
                     batch.fieldsByStore().forEach((store, field) -> {
-                        if (!stores.contains(store)) {
+                        if (!knownStores.contains(store)) {
                             throw Problem.ofInvalidField(field, "is not a store of this chain");
                         }
                     });

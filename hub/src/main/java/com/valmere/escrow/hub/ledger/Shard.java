@@ -167,7 +167,8 @@ final class Shard {
     /** Refills and rebalancing would otherwise cost each session a push and a report for every command. */
     private static DeliveryPriority getDeliveryPriority(LedgerCommand command) {
         return switch (command.getKindCase()) {
-            case MERGE_REPORT, TICK, IMPORT_ACCOUNTS, IMPORT_DEMAND, IMPORT_STOCK -> DeliveryPriority.ROUTINE;
+            case MERGE_REPORT, TICK, IMPORT_ITEMS, IMPORT_ACCOUNTS, IMPORT_DEMAND, IMPORT_STOCK ->
+                DeliveryPriority.ROUTINE;
             default -> DeliveryPriority.PROMPT;
         };
     }

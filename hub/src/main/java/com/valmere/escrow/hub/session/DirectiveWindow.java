@@ -101,6 +101,12 @@ final class DirectiveWindow {
         return !unappliedBatches.isEmpty() && unappliedBatches.getFirst().bulkMarker() > deliveredMarker;
     }
 
+    /** Returns whether the oldest batch has either arrived or been lost, as its own marker or a later one shows. */
+    boolean hasReturnedMarker() {
+        return unappliedBatches.stream()
+                .anyMatch(batch -> batch.bulkMarker() != 0 && batch.bulkMarker() <= deliveredMarker);
+    }
+
     boolean isNewestBatchInTransit() {
         return !unappliedBatches.isEmpty() && unappliedBatches.getLast().bulkMarker() > deliveredMarker;
     }

@@ -114,10 +114,11 @@ final class ReplySender {
 
     void resendIfOverdue(StoreLink link, long nowMs) {
         boolean isInTransit = link.window.isOldestBatchInTransit();
-        long timeoutMs =
-                !link.window.isNewestBatchInTransit() && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES
-                        ? context.timeouts().reportIntervalMs()
-                        : context.timeouts().sessionTimeoutMs() / 2;
+        boolean isSmallFlight =
+                !link.window.isNewestBatchInTransit() && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES;
+        long timeoutMs = isSmallFlight || link.window.hasReturnedMarker()
+                ? context.timeouts().reportIntervalMs()
+                : context.timeouts().sessionTimeoutMs() / 2;
         if (!link.isBorrowing(nowMs) && link.sentAwaitedDirective <= link.window.getAppliedDirective()) {
             // The acknowledgement waits for the store's next report.
             timeoutMs += context.timeouts().reportIntervalMs();

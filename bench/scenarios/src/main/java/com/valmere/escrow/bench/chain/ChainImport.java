@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Loads generated products and accounts into a chain. Rows that the chain already has keep their balances. */
 public final class ChainImport {
     private static final int BATCH_ROW_COUNT = 20_000;
-    private static final int CONCURRENT_BATCH_COUNT = 8;
+    private static final int CONCURRENT_BATCH_COUNT = 16;
     private static final int STORES_PER_STOCK_IMPORT = 32;
     private static final int DEMAND_STREAM = 1_000;
 
