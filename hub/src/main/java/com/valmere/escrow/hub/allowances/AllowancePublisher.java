@@ -36,7 +36,7 @@ public final class AllowancePublisher implements AllowanceListener {
     private static final int STORM_CHANGE_COUNT = 200_000;
 
     /** A storm changes each account several times. Waiting sends it once, and leaves the links to the backlogs. */
-    private static final long STORM_DELAY_MS = 20_000;
+    private static final long STORM_DELAY_MS = 30_000;
 
     /** Bounds the memory of the changes while the disk hangs. Half this number ends the delay during a storm. */
     private static final int MAX_CHANGE_COUNT = 8_000_000;
