@@ -106,3 +106,18 @@ core for 10 to 15 minutes.
 | `flash-sale`, deserted stores cut | Exactly 40,000 sold, also after an even split |
 | `flap` | 22,387 cuts and 18,156 epochs. Slices 1.000 times the control's, and an equal p99. Flapping stores falsely refused 0.22% of sales. |
 | `long-cut` | 0.005% of 21 million lines falsely refused; a static even split, 0.020% |
+
+## How often each planted bug is exposed
+
+Counted at commit `c93673b4`. Any change to node logic changes what a seed does, and so these counts.
+
+| Bug | Method | Seeds that expose it, of 16 |
+|---|---|---|
+| No epoch fence | `HubLink.handleReply` | 3 |
+| No cursor check | `ReportMerger.startsAtCursor` | 14 |
+| No oversell limit | `Grants.getHeadroom` | 15 |
+| A settlement does not wait | `Settlement.isWaiting` | 8 |
+| Standby is spent while connected | `Coverage.checkDebit` | 12 |
+| A flap renews spent standby | `Counts.applyStockSums` | 6 |
+| A count is applied twice | `Adjustments.applyCount` | 12 |
+| A find is cancelled although connected stores hold the units | `Adjustments.tryFindCancellation` | 3 |
