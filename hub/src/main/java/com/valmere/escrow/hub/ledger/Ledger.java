@@ -117,7 +117,7 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setEpoch(session.getEpoch())
                 .setMode(session.getMode())
                 .setCursor(session.getCursor())
-                .setCursorFingerprint(session.getCursorFingerprint())
+                .setCursorFingerprint(session.getReportCursor().getFingerprint())
                 .setMergedPosition(session.getMergedPosition())
                 .setLedgerIndex(getAppliedIndex());
         if (!shard.settings.isVersion1()) {

@@ -6,10 +6,8 @@ import com.valmere.escrow.hub.ledger.table.Holder;
 import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.hub.wire.SessionView;
-import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -38,13 +36,10 @@ public final class Session implements Holder {
     private final BitSet sharedItems = new BitSet();
     private final BitSet recountItems = new BitSet();
     private final StagedFragments fragments = new StagedFragments(this::addRetainedSize);
-    private final List<Report> stagedReports = new ArrayList<>();
+    private final ReportCursor cursor = new ReportCursor(this::addRetainedSize);
 
     private SessionMode mode = SessionMode.SESSION_MODE_PARTITIONED;
     private long epoch;
-    private long mergedPosition;
-    private int cursorFingerprint;
-    private long cursorTimeMs;
     private long lastFenceDirective;
     private long partitionedAtMs;
     private long firstConnectedAtMs;
@@ -277,8 +272,8 @@ public final class Session implements Holder {
         sizeListener.accept(sizeBytes);
     }
 
-    List<Report> getStagedReports() {
-        return stagedReports;
+    public ReportCursor getReportCursor() {
+        return cursor;
     }
 
     /** Charges memory until the staged reports are taken. */
@@ -287,55 +282,18 @@ public final class Session implements Holder {
     }
 
     public long getMergedPosition() {
-        return mergedPosition;
+        return cursor.getMergedPosition();
     }
 
     /** Returns where the next report must start. */
     public long getCursor() {
-        return stagedReports.isEmpty()
-                ? mergedPosition
-                : stagedReports.getLast().getEndPosition();
-    }
-
-    /** Returns the store's fingerprint of its event at the cursor, or 0. */
-    public int getCursorFingerprint() {
-        return cursorFingerprint;
-    }
-
-    public EventStamp getCursorEvent() {
-        return EventStamp.newBuilder()
-                .setPosition(getCursor())
-                .setFingerprint(cursorFingerprint)
-                .setRecordedAtMs(cursorTimeMs)
-                .build();
-    }
-
-    private int getStagedEntryCount() {
-        int count = 0;
-        for (Report report : stagedReports) {
-            count += report.getSums().getKeyCount();
-        }
-        return count;
-    }
-
-    public void stageReport(Report report) {
-        checkTransition(report.getEndPosition() >= getCursor(), "move its cursor back");
-        if (report.getEndPosition() != getCursor()) {
-            cursorFingerprint = report.getEndFingerprint();
-            cursorTimeMs = report.getEndTimeMs();
-        }
-        stagedReports.add(report);
-        addRetainedSize(ShardQuota.getStagedSizeBytes(List.of(report)));
+        return cursor.getPosition();
     }
 
     /** Moves the merged position to the cursor, and returns the reports in between, which the caller merges. */
     public List<Report> takeStagedReports() {
-        mergedPosition = getCursor();
-        List<Report> reports = List.copyOf(stagedReports);
-        addRetainedSize(-ShardQuota.getStagedSizeBytes(stagedReports));
-        stagedReports.clear();
         reservedSizeBytes = 0;
-        return reports;
+        return cursor.takeStagedReports();
     }
 
     public SessionView toView() {
@@ -343,7 +301,7 @@ public final class Session implements Holder {
                 .setStore(store)
                 .setMode(mode)
                 .setEpoch(epoch)
-                .setMergedPosition(mergedPosition)
+                .setMergedPosition(getMergedPosition())
                 .setCursor(getCursor())
                 .setAppliedDirective(directives.getAppliedNumber())
                 .setLastDirective(directives.getLastNumber())
@@ -352,16 +310,15 @@ public final class Session implements Holder {
                 .setIsRetired(isRetired)
                 .setOpenClaimCount(openClaimCount)
                 .setFirstConnectedAtMs(firstConnectedAtMs)
-                .setStagedEntryCount(getStagedEntryCount())
+                .setStagedEntryCount(cursor.getStagedEntryCount())
                 .setMemoryUsageBytes(getMemoryUsageBytes())
                 .build();
     }
 
     SessionImage toImage() {
-        return SessionImage.newBuilder()
-                .setView(toView())
-                .setCursorFingerprint(cursorFingerprint)
-                .setCursorTimeMs(cursorTimeMs)
+        SessionImage.Builder image = SessionImage.newBuilder();
+        cursor.saveTo(image);
+        return image.setView(toView())
                 .setLastFenceDirective(lastFenceDirective)
                 .setPartitionedAtMs(partitionedAtMs)
                 .setHasMissedDirective(hasMissedDirective)
@@ -372,7 +329,6 @@ public final class Session implements Holder {
                 .setChargedSizeBytes(chargedSizeBytes)
                 .setReservedSizeBytes(reservedSizeBytes)
                 .setSharedItems(UnsafeByteOperations.unsafeWrap(sharedItems.toByteArray()))
-                .addAllStagedReports(stagedReports)
                 .addAllStagedFragments(fragments.getReports())
                 .addAllPendingDirectives(directives.getPending())
                 .build();
@@ -382,14 +338,11 @@ public final class Session implements Holder {
         SessionView view = image.getView();
         mode = view.getMode();
         epoch = view.getEpoch();
-        mergedPosition = view.getMergedPosition();
         isReclaimable = view.getIsReclaimable();
         isRetiring = view.getIsRetiring();
         isRetired = view.getIsRetired();
         openClaimCount = view.getOpenClaimCount();
         firstConnectedAtMs = view.getFirstConnectedAtMs();
-        cursorFingerprint = image.getCursorFingerprint();
-        cursorTimeMs = image.getCursorTimeMs();
         lastFenceDirective = image.getLastFenceDirective();
         partitionedAtMs = image.getPartitionedAtMs();
         hasMissedDirective = image.getHasMissedDirective();
@@ -404,8 +357,8 @@ public final class Session implements Holder {
         firstStaleFoundLimit = image.getFirstStaleFoundLimit();
         recountItems.or(BitSet.valueOf(image.getRecountItems().asReadOnlyByteBuffer()));
         fragments.setReports(image.getStagedFragmentsList());
-        stagedReports.addAll(image.getStagedReportsList());
-        addRetainedSize(chargedSizeBytes + ShardQuota.getStagedSizeBytes(stagedReports));
+        cursor.restoreFrom(image);
+        addRetainedSize(chargedSizeBytes);
         directives.restore(view.getAppliedDirective(), image.getPendingDirectivesList());
     }
 }

@@ -50,7 +50,7 @@ public record ShardQuota(Sessions sessions, Settings settings, StoreQuotas store
     }
 
     private boolean canMerge(Session session, Report finalReport, long freeBytes) {
-        List<Report> reports = new ArrayList<>(session.getStagedReports());
+        List<Report> reports = new ArrayList<>(session.getReportCursor().getStagedReports());
         long availableBytes = freeBytes + getStagedSizeBytes(reports);
         reports.add(finalReport);
         long keyCount = 0;

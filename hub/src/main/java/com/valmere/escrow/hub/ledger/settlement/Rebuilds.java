@@ -162,7 +162,7 @@ public final class Rebuilds {
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
-        session.stageReport(report);
+        session.getReportCursor().stageReport(report);
         if (command.hasDivergence()) {
             divergences.markSalvaged(report.getStore(), command.getDivergence());
         }
@@ -190,7 +190,7 @@ public final class Rebuilds {
         return Optional.ofNullable(sessions.find(store)).map(session -> {
             MergedBranches.Builder branches = MergedBranches.newBuilder()
                     .setSession(session.toView())
-                    .setCursorEvent(session.getCursorEvent())
+                    .setCursorEvent(session.getReportCursor().getEvent())
                     .setMergedHistory(mergedHistories.getHistory(store));
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)

@@ -88,7 +88,7 @@ public record ReportMerger(
             return Results.ofOk();
         }
         session.getFragments().setReports(List.of());
-        reports.forEach(session::stageReport);
+        reports.forEach(session.getReportCursor()::stageReport);
         session.reserveMemory(growthBytes);
         if (!report.getIsPartial()) {
             int oldBalanceCount = table.getBalanceCount();
@@ -110,7 +110,7 @@ public record ReportMerger(
             return defect;
         }
         finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));
-        session.stageReport(finalReport);
+        session.getReportCursor().stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
         for (Report report : reports) {
             new SumApplier(parts, session, true).applyWithoutGrants(report.getSums());
@@ -141,11 +141,12 @@ public record ReportMerger(
                 overdrafts.addUnsold(sum.key, Keys.isItem(sum.key) ? debits : 0);
             }
         }));
-        session.stageReport(Report.newBuilder()
-                .setStartPosition(session.getCursor())
-                .setEndPosition(session.getCursor())
-                .setSums(overdrafts.build())
-                .build());
+        session.getReportCursor()
+                .stageReport(Report.newBuilder()
+                        .setStartPosition(session.getCursor())
+                        .setEndPosition(session.getCursor())
+                        .setSums(overdrafts.build())
+                        .build());
     }
 
     private static boolean isAcceptable(Report report, Session session) {

@@ -103,7 +103,9 @@ public final class Item extends Escrow {
 
     @Override
     long getImplicitHeld(Holder holder) {
-        return holder.getSharedItems().get(index) ? getInitialShare(holder) : 0;
+        // The store's bit costs a cache miss, so it is read last.
+        long share = getInitialShare(holder);
+        return share != 0 && holder.getSharedItems().get(index) ? share : 0;
     }
 
     /** Includes the stock identity: {@code balance = unlocated + all stock records}. */
