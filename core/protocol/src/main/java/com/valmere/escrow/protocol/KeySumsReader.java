@@ -3,6 +3,7 @@ package com.valmere.escrow.protocol;
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Reads what {@link KeySumsBuilder} wrote, one key at a time. */
@@ -11,8 +12,12 @@ public final class KeySumsReader {
     /** Thirteen varints of ten bytes. */
     private static final int MAX_ROW_SIZE_BYTES = 130;
 
-    private final CodedInputStream input;
+    /** The rows, and two bytes that look like the start of a long varint. */
+    private final byte[] bytes;
+
+    private final int sizeBytes;
     private final int keyCount;
+    private int offset;
     private int readCount;
     private long key;
     private int mask;
@@ -20,7 +25,10 @@ public final class KeySumsReader {
     public KeySumsReader(KeySums sums) {
         this.keyCount = sums.getKeyCount();
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
-        this.input = CodedInputStream.newInstance(sums.getRows().toByteArray());
+        this.sizeBytes = sums.getRows().size();
+        this.bytes = new byte[sizeBytes + 2];
+        sums.getRows().copyTo(bytes, 0);
+        Arrays.fill(bytes, sizeBytes, bytes.length, Byte.MIN_VALUE);
     }
 
     /**
@@ -53,7 +61,7 @@ public final class KeySumsReader {
                 readRow(sum);
                 return true;
             }
-            if (keyCount < 0 || !input.isAtEnd()) {
+            if (keyCount < 0 || offset < sizeBytes) {
                 throw new IllegalArgumentException("the rows do not end after key_count " + keyCount);
             }
             return false;
@@ -72,8 +80,8 @@ public final class KeySumsReader {
     }
 
     private void readRow(KeySum row) throws IOException {
-        key += input.readUInt64();
-        mask = input.readUInt32();
+        key += readVarint();
+        mask = (int) readVarint();
         row.key = key;
         row.spent = readSum(KeySumsBuilder.SPENT);
         row.credited = readSum(KeySumsBuilder.CREDITED);
@@ -92,11 +100,30 @@ public final class KeySumsReader {
     }
 
     private long readSum(int bit) throws IOException {
-        return hasBit(bit) ? input.readUInt64() : 0;
+        return hasBit(bit) ? readVarint() : 0;
     }
 
     private long readSignedSum(int bit) throws IOException {
-        return hasBit(bit) ? input.readSInt64() : 0;
+        return hasBit(bit) ? CodedInputStream.decodeZigZag64(readVarint()) : 0;
+    }
+
+    /** Nearly all values have one or two bytes, in an order that no branch predictor can learn, so those take no branch. */
+    private long readVarint() throws IOException {
+        int first = bytes[offset];
+        int second = bytes[offset + 1];
+        if ((first & second) < 0) {
+            return readLongVarint();
+        }
+        int continuationMask = first >> 7;
+        offset += 1 - continuationMask;
+        return (first & 0x7F) | ((second << 7) & continuationMask);
+    }
+
+    private long readLongVarint() throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(bytes, offset, sizeBytes - offset);
+        long value = input.readUInt64();
+        offset += input.getTotalBytesRead();
+        return value;
     }
 
     private boolean hasBit(int bit) {
