@@ -37,6 +37,12 @@ class RandomScheduleTest {
         assertThat(compensatedRunCount).isGreaterThan(SEED_COUNT / 10);
     }
 
+    /** In this schedule a refill, and no sale, takes the slices above twice the balance. */
+    @Test
+    void standbyThatARefillMakesExcessiveIsRecalled() throws IOException {
+        new Schedule(475).run();
+    }
+
     private static final class Schedule {
         final Random random;
         final ModelChain chain;

@@ -78,14 +78,18 @@ public record Refills(
     }
 
     private void refillItem(Item item, Session session) {
+        if (acceptsRefills(item)) {
+            grantUnassignedShare(item, session);
+        }
+        // After the grant, which may leave other stores with excess standby.
         if (rebalancer.isLent(item)) {
             requestPassIfPlanned(item);
         } else if (item.mayHaveStandby()) {
             rebalancer.requestPassIfLow(item, session);
         }
-        if (!acceptsRefills(item)) {
-            return;
-        }
+    }
+
+    private void grantUnassignedShare(Item item, Session session) {
         if (item.getBalance() > item.getTrimBalance()) {
             item.setTrimBalance(item.getBalance());
         }
