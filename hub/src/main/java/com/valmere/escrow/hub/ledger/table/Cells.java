@@ -37,9 +37,12 @@ record Cells(PagedRows rows) {
         return cell != ABSENT && getStore(cell) == store ? cell : ABSENT;
     }
 
-    /** Returns the cell that {@link #find} probes at {@code step}. For the empty table, that is no cell of it. */
-    static int getProbedCell(long table, int store, int step) {
-        return getCell(table, HashCommon.mix(store) + step);
+    /** Reads the first two cells that {@link #find} may probe, without a branch on their content. */
+    long readFirstProbes(long table, int store) {
+        int slot = HashCommon.mix(store);
+        return table == 0
+                ? 0
+                : rows.get(getCell(table, slot), HEADER) + rows.get(getCell(table, slot + 1), rows.getRowSize() - 1);
     }
 
     /** Adds a zero cell for a store that has none, and returns the table's new handle. */
@@ -104,9 +107,9 @@ record Cells(PagedRows rows) {
     /** Returns the store's cell, else the free cell where it belongs, else {@link #ABSENT}. */
     private int probeCell(long table, int store) {
         int capacity = getCapacity(table);
-
+        int firstSlot = HashCommon.mix(store);
         for (int step = 0; step < capacity; step++) {
-            int cell = getProbedCell(table, store, step);
+            int cell = getCell(table, firstSlot + step);
             int occupant = getStore(cell);
             if (occupant == store || occupant == 0) {
                 return cell;

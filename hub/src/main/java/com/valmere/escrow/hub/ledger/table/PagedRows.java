@@ -58,22 +58,11 @@ final class PagedRows {
         return pages[row >>> PAGE_BITS][getOffset(row) + field];
     }
 
-    /**
-     * Reads a field in each cache line of the first {@code count} of {@code rows}, and returns their sum. The inner loop has few
-     * instructions and no branch on the data, so the processor keeps many misses in flight.
-     */
-    long readCacheLines(int[] rows, int count) {
-        long total = 0;
-        for (int field = 0; field < rowSize + LONGS_PER_CACHE_LINE - 1; field += LONGS_PER_CACHE_LINE) {
-            total += sumField(rows, count, Math.min(field, rowSize - 1));
-        }
-        return total;
-    }
-
-    private long sumField(int[] rows, int count, int field) {
-        long total = 0;
-        for (int i = 0; i < count; i++) {
-            total += get(rows[i], field);
+    /** Reads a field in each cache line of {@code row}, and returns their sum. */
+    long readCacheLines(int row) {
+        long total = get(row, rowSize - 1);
+        for (int field = 0; field < rowSize - 1; field += LONGS_PER_CACHE_LINE) {
+            total += get(row, field);
         }
         return total;
     }

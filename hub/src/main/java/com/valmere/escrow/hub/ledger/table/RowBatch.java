@@ -18,7 +18,7 @@ public final class RowBatch {
     private final long[] keys = new long[CAPACITY];
     private final boolean[] needsCell = new boolean[CAPACITY];
     private final int[] indexes = new int[CAPACITY];
-    private final int[] prefetchedRows = new int[2 * CAPACITY];
+    private final long[] cellTables = new long[CAPACITY];
 
     /** Keeps the compiler from removing the reads of {@link #prefetchRows}. */
     @SuppressWarnings("UnusedVariable")
@@ -38,8 +38,8 @@ public final class RowBatch {
     public void prefetchRows(int count, Holder holder) {
         prefetchSink += readIndexSlots(count);
         findIndexes(count);
-        prefetchKind(count, true, holder.getStore());
-        prefetchKind(count, false, holder.getStore());
+        prefetchSink += readRows(count);
+        prefetchSink += readCells(count, holder.getStore());
     }
 
     /** Returns a prefetched key's row, or null if it has none. */
@@ -81,30 +81,27 @@ public final class RowBatch {
         }
     }
 
-    /** Loads the rows and cells of either the items or the other keys. */
-    private void prefetchKind(int count, boolean isItem, int store) {
-        PagedRows rows = isItem ? table.itemRows : table.balanceRows;
-        int rowCount = 0;
+    private long readRows(int count) {
+        long total = 0;
         for (int i = 0; i < count; i++) {
-            if (hasRowOfKind(i, isItem)) {
-                prefetchedRows[rowCount++] = indexes[i];
+            cellTables[i] = 0;
+            if (indexes[i] != BalanceIndex.ABSENT) {
+                PagedRows rows = Keys.isItem(keys[i]) ? table.itemRows : table.balanceRows;
+                cellTables[i] = rows.get(indexes[i], Escrow.CELL_TABLE);
+                total += rows.readCacheLines(indexes[i]);
             }
         }
-        prefetchSink += rows.readCacheLines(prefetchedRows, rowCount);
-
-        int cellCount = 0;
-        for (int i = 0; i < count && rowCount > 0; i++) {
-            long cellTable = needsCell[i] && hasRowOfKind(i, isItem) ? rows.get(indexes[i], Escrow.CELL_TABLE) : 0;
-            if (cellTable != 0) {
-                prefetchedRows[cellCount++] = Cells.getProbedCell(cellTable, store, 0);
-                prefetchedRows[cellCount++] = Cells.getProbedCell(cellTable, store, 1);
-            }
-        }
-        prefetchSink +=
-                (isItem ? table.itemCells : table.balanceCells).rows().readCacheLines(prefetchedRows, cellCount);
+        return total;
     }
 
-    private boolean hasRowOfKind(int position, boolean isItem) {
-        return Keys.isItem(keys[position]) == isItem && indexes[position] != BalanceIndex.ABSENT;
+    private long readCells(int count, int store) {
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            if (needsCell[i]) {
+                total += (Keys.isItem(keys[i]) ? table.itemCells : table.balanceCells)
+                        .readFirstProbes(cellTables[i], store);
+            }
+        }
+        return total;
     }
 }
