@@ -16,20 +16,17 @@ public final class EscrowTable {
     private final int shard;
     private final int shardCount;
     final PagedRows itemRows;
-    final PagedRows balanceRows;
+    final BalanceRows balanceRows;
 
     final Cells balanceCells;
     final Cells itemCells;
-
-    /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
-    final BalanceIndex balanceIndex;
 
     public EscrowTable(int shard, int shardCount) {
         this(
                 shard,
                 shardCount,
                 new PagedRows(Item.ITEM_ROW_SIZE),
-                new PagedRows(Escrow.ROW_SIZE),
+                new BalanceRows(new PagedRows(BalanceRows.ROW_SIZE), new PagedRows(1)),
                 new PagedRows(Cells.BALANCE_CELL_SIZE),
                 new PagedRows(Cells.ITEM_CELL_SIZE));
     }
@@ -38,7 +35,7 @@ public final class EscrowTable {
             int shard,
             int shardCount,
             PagedRows itemRows,
-            PagedRows balanceRows,
+            BalanceRows balanceRows,
             PagedRows balanceCellRows,
             PagedRows itemCellRows) {
         this.shard = shard;
@@ -47,7 +44,6 @@ public final class EscrowTable {
         this.balanceRows = balanceRows;
         this.balanceCells = new Cells(balanceCellRows);
         this.itemCells = new Cells(itemCellRows);
-        this.balanceIndex = new BalanceIndex(balanceRows);
     }
 
     /** Returns whether {@code key} belongs to this shard and, if it names an item, whether that exists. */
@@ -60,8 +56,12 @@ public final class EscrowTable {
         if (Keys.isItem(key)) {
             return getItem(getItemIndex(key));
         }
-        int index = balanceIndex.find(key);
-        return index == BalanceIndex.ABSENT ? null : getBalance(index);
+        return findInSlot(balanceRows.findSlot(key));
+    }
+
+    @Nullable
+    Escrow findInSlot(int slot) {
+        return slot == BalanceRows.ABSENT ? null : new Escrow(balanceRows.slots, slot, balanceCells);
     }
 
     public Escrow get(long key) {
@@ -93,15 +93,15 @@ public final class EscrowTable {
     }
 
     public int getBalanceCount() {
-        return balanceRows.getRowCount();
+        return balanceRows.slotByIndex.getRowCount();
     }
 
     public Escrow getBalance(int index) {
-        return new Escrow(balanceRows, index, balanceCells);
+        return new Escrow(balanceRows.slots, (int) balanceRows.slotByIndex.get(index, 0), balanceCells);
     }
 
     public int getBalanceIndex(long key) {
-        return balanceIndex.find(key);
+        return (int) balanceRows.slots.get(balanceRows.findSlot(key), BalanceRows.INDEX);
     }
 
     /** Returns a number that is unique across shards, and says nothing about {@code key}. */
@@ -110,11 +110,8 @@ public final class EscrowTable {
     }
 
     public Escrow addBalance(long key) {
-        int index = balanceRows.appendRows(1);
-        balanceIndex.add(key, index);
-        Escrow escrow = getBalance(index);
-        escrow.set(Escrow.KEY, key);
-        return escrow;
+        int slot = balanceRows.addRow(key);
+        return new Escrow(balanceRows.slots, slot, balanceCells);
     }
 
     public long getSizeBytes() {
@@ -127,7 +124,7 @@ public final class EscrowTable {
                 shard,
                 shardCount,
                 itemRows.freeze(),
-                balanceRows.freeze(),
+                new BalanceRows(balanceRows.slots.freeze(), balanceRows.slotByIndex.freeze()),
                 balanceCells.rows().freeze(),
                 itemCells.rows().freeze());
     }
@@ -147,9 +144,6 @@ public final class EscrowTable {
         for (PagedRows memory : getMemories()) {
             memory.readFrom(input);
         }
-        for (int index = 0; index < getBalanceCount(); index++) {
-            balanceIndex.add(getBalance(index).getKey(), index);
-        }
     }
 
     /** Fills this table, which must be empty, from a snapshot of version 1. */
@@ -158,6 +152,6 @@ public final class EscrowTable {
     }
 
     private List<PagedRows> getMemories() {
-        return List.of(itemRows, balanceRows, balanceCells.rows(), itemCells.rows());
+        return List.of(itemRows, balanceRows.slots, balanceRows.slotByIndex, balanceCells.rows(), itemCells.rows());
     }
 }
