@@ -16,17 +16,20 @@ public final class EscrowTable {
     private final int shard;
     private final int shardCount;
     final PagedRows itemRows;
-    final BalanceRows balanceRows;
+    final PagedRows balanceRows;
 
     final Cells balanceCells;
     final Cells itemCells;
+
+    /** Rebuilt from the rows, so it is not part of a snapshot. Empty in a frozen copy. */
+    final BalanceIndex balanceIndex;
 
     public EscrowTable(int shard, int shardCount) {
         this(
                 shard,
                 shardCount,
                 new PagedRows(Item.ITEM_ROW_SIZE),
-                new BalanceRows(new PagedRows(BalanceRows.ROW_SIZE), new PagedRows(1)),
+                new PagedRows(Escrow.ROW_SIZE),
                 new PagedRows(Cells.BALANCE_CELL_SIZE),
                 new PagedRows(Cells.ITEM_CELL_SIZE));
     }
@@ -35,7 +38,7 @@ public final class EscrowTable {
             int shard,
             int shardCount,
             PagedRows itemRows,
-            BalanceRows balanceRows,
+            PagedRows balanceRows,
             PagedRows balanceCellRows,
             PagedRows itemCellRows) {
         this.shard = shard;
@@ -44,6 +47,7 @@ public final class EscrowTable {
         this.balanceRows = balanceRows;
         this.balanceCells = new Cells(balanceCellRows);
         this.itemCells = new Cells(itemCellRows);
+        this.balanceIndex = new BalanceIndex(balanceRows);
     }
 
     /** Returns whether {@code key} belongs to this shard and, if it names an item, whether that exists. */
@@ -56,12 +60,8 @@ public final class EscrowTable {
         if (Keys.isItem(key)) {
             return getItem(getItemIndex(key));
         }
-        return findInSlot(balanceRows.findSlot(key));
-    }
-
-    @Nullable
-    Escrow findInSlot(int slot) {
-        return slot == BalanceRows.ABSENT ? null : new Escrow(balanceRows.slots, slot, balanceCells);
+        int index = balanceIndex.find(key);
+        return index == BalanceIndex.ABSENT ? null : getBalance(index);
     }
 
     public Escrow get(long key) {
@@ -93,15 +93,15 @@ public final class EscrowTable {
     }
 
     public int getBalanceCount() {
-        return balanceRows.slotByIndex.getRowCount();
+        return balanceRows.getRowCount();
     }
 
     public Escrow getBalance(int index) {
-        return new Escrow(balanceRows.slots, (int) balanceRows.slotByIndex.get(index, 0), balanceCells);
+        return new Escrow(balanceRows, index, balanceCells);
     }
 
     public int getBalanceIndex(long key) {
-        return (int) balanceRows.slots.get(balanceRows.findSlot(key), BalanceRows.INDEX);
+        return balanceIndex.find(key);
     }
 
     /** Returns a number that is unique across shards, and says nothing about {@code key}. */
@@ -110,8 +110,11 @@ public final class EscrowTable {
     }
 
     public Escrow addBalance(long key) {
-        int slot = balanceRows.addRow(key);
-        return new Escrow(balanceRows.slots, slot, balanceCells);
+        int index = balanceRows.appendRows(1);
+        balanceIndex.add(key, index);
+        Escrow escrow = getBalance(index);
+        escrow.set(Escrow.KEY, key);
+        return escrow;
     }
 
     public long getSizeBytes() {
@@ -124,7 +127,7 @@ public final class EscrowTable {
                 shard,
                 shardCount,
                 itemRows.freeze(),
-                new BalanceRows(balanceRows.slots.freeze(), balanceRows.slotByIndex.freeze()),
+                balanceRows.freeze(),
                 balanceCells.rows().freeze(),
                 itemCells.rows().freeze());
     }
@@ -144,6 +147,9 @@ public final class EscrowTable {
         for (PagedRows memory : getMemories()) {
             memory.readFrom(input);
         }
+        for (int index = 0; index < getBalanceCount(); index++) {
+            balanceIndex.add(getBalance(index).getKey(), index);
+        }
     }
 
     /** Fills this table, which must be empty, from a snapshot of version 1. */
@@ -152,6 +158,6 @@ public final class EscrowTable {
     }
 
     private List<PagedRows> getMemories() {
-        return List.of(itemRows, balanceRows.slots, balanceRows.slotByIndex, balanceCells.rows(), itemCells.rows());
+        return List.of(itemRows, balanceRows, balanceCells.rows(), itemCells.rows());
     }
 }

@@ -95,13 +95,6 @@ final class PagedRows {
         return copy;
     }
 
-    /** Returns an empty array that takes over this one's count of open copies. */
-    PagedRows createSuccessor() {
-        PagedRows successor = new PagedRows(rowSize);
-        successor.openCopyCount = openCopyCount;
-        return successor;
-    }
-
     void releaseFrozenCopy() {
         openCopyCount--;
     }

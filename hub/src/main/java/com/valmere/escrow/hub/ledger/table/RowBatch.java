@@ -36,7 +36,7 @@ public final class RowBatch {
 
     /** Loads the rows of the first {@code count} keys, and the holder's cells that are needed, into the CPU cache. */
     public void prefetchRows(int count, Holder holder) {
-
+        prefetchSink += readIndexSlots(count);
         findIndexes(count);
         prefetchSink += readRows(count);
         prefetchSink += readCells(count, holder.getStore());
@@ -48,7 +48,9 @@ public final class RowBatch {
         if (Keys.isItem(keys[position])) {
             return table.getItem(index);
         }
-        return table.findInSlot(table.balanceRows.findSlot(keys[position]));
+        return index != BalanceIndex.ABSENT && table.balanceRows.get(index, Escrow.KEY) == keys[position]
+                ? table.getBalance(index)
+                : table.find(keys[position]);
     }
 
     /** Passes the row of each key, which must have one, to {@code consumer}. That must not use this batch. */
@@ -65,9 +67,17 @@ public final class RowBatch {
         }
     }
 
+    private long readIndexSlots(int count) {
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            total += Keys.isItem(keys[i]) ? 0 : table.balanceIndex.readFirstProbe(keys[i]);
+        }
+        return total;
+    }
+
     private void findIndexes(int count) {
         for (int i = 0; i < count; i++) {
-            indexes[i] = Keys.isItem(keys[i]) ? table.getItemIndex(keys[i]) : table.balanceRows.getFirstSlot(keys[i]);
+            indexes[i] = Keys.isItem(keys[i]) ? table.getItemIndex(keys[i]) : table.balanceIndex.findCandidate(keys[i]);
         }
     }
 
@@ -75,13 +85,10 @@ public final class RowBatch {
         long total = 0;
         for (int i = 0; i < count; i++) {
             cellTables[i] = 0;
-            if (indexes[i] != BalanceRows.ABSENT) {
-                PagedRows rows = Keys.isItem(keys[i]) ? table.itemRows : table.balanceRows.slots;
+            if (indexes[i] != BalanceIndex.ABSENT) {
+                PagedRows rows = Keys.isItem(keys[i]) ? table.itemRows : table.balanceRows;
                 cellTables[i] = rows.get(indexes[i], Escrow.CELL_TABLE);
                 total += rows.readCacheLines(indexes[i]);
-                if (!Keys.isItem(keys[i])) {
-                    total += rows.readCacheLines(Math.min(indexes[i] + 1, rows.getRowCount() - 1));
-                }
             }
         }
         return total;
