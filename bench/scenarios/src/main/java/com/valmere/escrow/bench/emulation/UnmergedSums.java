@@ -14,6 +14,9 @@ import java.util.TreeMap;
 final class UnmergedSums {
     private static final int MAX_KEY_COUNT = ReportSettings.DEFAULT.maxKeyCount();
 
+    /** A real store sends a longer range as its summary, and does not encode that again. */
+    private static final int MAX_JOINED_EVENT_COUNT = ReportSettings.DEFAULT.maxUnstagedEventCount();
+
     private record Range(long endPosition, KeyRangeSums sums) {}
 
     private final NavigableMap<Long, Range> rangeByStartPosition = new TreeMap<>();
@@ -54,7 +57,7 @@ final class UnmergedSums {
         for (Range range :
                 rangeByStartPosition.tailMap(report.getStartPosition()).values()) {
             int keyCount = report.getSums().getKeyCount();
-            if (keyCount > 0 && keyCount + range.sums().getKeyCount() > MAX_KEY_COUNT) {
+            if (keyCount > 0 && range.endPosition() - report.getStartPosition() > MAX_JOINED_EVENT_COUNT) {
                 return;
             }
             report.setEndPosition(range.endPosition());
