@@ -19,11 +19,16 @@ import java.util.concurrent.CompletableFuture;
 final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     private static final long FENCE_POLL_INTERVAL_MS = 100;
 
+    /** A storm takes longer only with too few shards, and those leave other cores idle. journal/storm-merge.md has the figures. */
+    private static final long MAX_DEFERRAL_MS = 6_000;
+
     private final EventLoop ledgerLoop;
     private final EventLoop archiveLoop;
     private final LedgerClient client;
     private final Ledger ownReplica;
     private volatile Map<Integer, Long> minGenerationByStore;
+    private volatile boolean defersBulkTransfers;
+    private long lastIdleTimeMs;
 
     /** Must be called on {@code ledgerLoop}. */
     LedgerBridge(EventLoop ledgerLoop, EventLoop archiveLoop, LedgerClient client, Ledger ownReplica) {
@@ -31,9 +36,18 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
         this.archiveLoop = archiveLoop;
         this.client = client;
         this.ownReplica = ownReplica;
+        this.lastIdleTimeMs = ledgerLoop.getMonotonicTimeMs();
+        pollLedger();
+        ledgerLoop.scheduleRepeatedly(FENCE_POLL_INTERVAL_MS, this::pollLedger);
+    }
+
+    private void pollLedger() {
         minGenerationByStore = ownReplica.getMinHistoryGenerations();
-        ledgerLoop.scheduleRepeatedly(
-                FENCE_POLL_INTERVAL_MS, () -> minGenerationByStore = ownReplica.getMinHistoryGenerations());
+        long nowMs = ledgerLoop.getMonotonicTimeMs();
+        if (!ownReplica.isBusy()) {
+            lastIdleTimeMs = nowMs;
+        }
+        defersBulkTransfers = ownReplica.isBusy() && nowMs - lastIdleTimeMs < MAX_DEFERRAL_MS;
     }
 
     @Override
@@ -55,6 +69,11 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     @Override
     public void closeView(LedgerView view) {
         ledgerLoop.execute(view::close);
+    }
+
+    @Override
+    public boolean defersBulkTransfers() {
+        return defersBulkTransfers;
     }
 
     @Override

@@ -22,6 +22,11 @@ public interface StateMachine<R> {
         return 1;
     }
 
+    /** Returns true during a burst of commands. The next snapshot then waits, for at most one more snapshot interval. */
+    default boolean isBusy() {
+        return false;
+    }
+
     /** Captures the current state in a few milliseconds at most. One snapshot is open at a time. */
     Snapshot captureSnapshot();
 

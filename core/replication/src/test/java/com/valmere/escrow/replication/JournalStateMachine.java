@@ -24,6 +24,8 @@ final class JournalStateMachine implements StateMachine<Integer> {
     }
 
     final List<Long> ids = new ArrayList<>();
+    boolean isBusy;
+    int snapshotCount;
     private final Disk directory;
     private final int maxFormatVersion;
     private final Observer observer;
@@ -69,7 +71,13 @@ final class JournalStateMachine implements StateMachine<Integer> {
     }
 
     @Override
+    public boolean isBusy() {
+        return isBusy;
+    }
+
+    @Override
     public Snapshot captureSnapshot() {
+        snapshotCount++;
         checkNoSnapshotIsOpen();
         isSnapshotOpen = true;
         List<Long> capturedIds = List.copyOf(ids);

@@ -46,6 +46,17 @@ class SnapshotTest {
     }
 
     @Test
+    void aBusyStateMachineDefersItsSnapshotByAtMostOneInterval() {
+        leader.stateMachine.isBusy = true;
+        commitSlowly(SNAPSHOT_INTERVAL + 1, TestGroup.COMMAND_SIZE_BYTES);
+        assertThat(leader.stateMachine.snapshotCount).isZero();
+        assertThat(follower.stateMachine.snapshotCount).isOne();
+
+        commitSlowly(SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+        assertThat(leader.stateMachine.snapshotCount).isOne();
+    }
+
+    @Test
     void transfersOnlyTheBlocksThatALaggingFollowerLacks() {
         commitSlowly(100, LARGE_COMMAND_BYTES);
         follower.host.crash();

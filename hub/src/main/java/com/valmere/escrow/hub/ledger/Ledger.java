@@ -216,6 +216,12 @@ public final class Ledger implements StateMachine<CommandResult> {
         return new LedgerView(shardNumber, shard);
     }
 
+    /** Returns true while the shard merges a storm. */
+    @Override
+    public boolean isBusy() {
+        return shard.stormDetector.isStorm();
+    }
+
     @Override
     public Snapshot captureSnapshot() {
         return new LedgerSnapshot(shard);

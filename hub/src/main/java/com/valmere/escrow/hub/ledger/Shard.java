@@ -21,6 +21,7 @@ import com.valmere.escrow.hub.ledger.catalog.ItemCommands;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
+import com.valmere.escrow.hub.ledger.common.StormDetector;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Checkpoints;
 import com.valmere.escrow.hub.ledger.records.ExternalActions;
@@ -59,6 +60,7 @@ final class Shard {
     final LedgerClock clock = new LedgerClock();
     final Settings settings = new Settings();
     final WorkCounts workCounts = new WorkCounts();
+    final StormDetector stormDetector = new StormDetector();
     final Sessions sessions = new Sessions(clock);
     final Restores restores = new Restores(sessions, clock);
     final Checkpoints checkpoints = new Checkpoints();
@@ -136,6 +138,7 @@ final class Shard {
                 storeQuotas,
                 new ShardQuota(sessions, settings, storeQuotas),
                 clock,
+                stormDetector,
                 workCounts);
         blockedSales = new BlockedSales(sessions, catalog, records);
         divergences = new Divergences(sessions, clock);
@@ -161,7 +164,8 @@ final class Shard {
     boolean needsTick() {
         return !borrows.getKeys().isEmpty()
                 || !adjustments.getWaitingKeys().isEmpty()
-                || rebalancer.hasRequestThrough(Long.MAX_VALUE);
+                || rebalancer.hasRequestThrough(Long.MAX_VALUE)
+                || stormDetector.isStorm();
     }
 
     /** Refills and rebalancing would otherwise cost each session a push and a report for every command. */
@@ -201,7 +205,10 @@ final class Shard {
             case UPDATE_SETTINGS -> updateSettings(command);
             case TICK -> {
                 clock.countTick();
-                rebalancer.runPasses(this::isAwaited);
+                stormDetector.countTick();
+                if (!stormDetector.isStorm()) {
+                    rebalancer.runPasses(this::isAwaited);
+                }
                 borrows.getKeys().forEach(this::touchKey);
                 adjustments.getWaitingKeys().forEach(this::touchKey);
                 yield Results.ofOk();
@@ -293,6 +300,7 @@ final class Shard {
         LedgerImage.Builder image = LedgerImage.newBuilder().setClock(clock.toImage());
         settings.saveTo(image);
         workCounts.saveTo(image);
+        stormDetector.saveTo(image);
         sessions.saveTo(image);
         restores.saveTo(image);
         catalog.saveTo(image);
@@ -316,6 +324,7 @@ final class Shard {
         clock.restore(image.getClock());
         settings.restoreFrom(image);
         workCounts.restoreFrom(image);
+        stormDetector.restoreFrom(image);
         sessions.restoreFrom(image);
         restores.restoreFrom(image);
         catalog.restoreFrom(image);

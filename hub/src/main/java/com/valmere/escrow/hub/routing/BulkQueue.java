@@ -41,8 +41,8 @@ final class BulkQueue {
         this.window = new AdmissionWindow(maxInFlightCost);
     }
 
-    boolean isEmpty() {
-        return entries.isEmpty();
+    int getWaitingCount() {
+        return entries.size();
     }
 
     boolean hasCommandsInFlight() {

@@ -30,6 +30,9 @@ public final class CommandSubmitter {
     /** Admits 16,000 stock rows or 1,600 products in each round trip between the hubs. */
     private static final int MAX_IN_FLIGHT_IMPORT_COST = 64_000;
 
+    /** A staged backlog's merge arrives a commit and a store's round trip later. This many merges fill that time. */
+    private static final int MAX_WAITING_MERGE_COUNT = 10;
+
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
     private final Ledger ledger;
@@ -103,8 +106,10 @@ public final class CommandSubmitter {
 
     private void admitBulkCommands() {
         mergingQueue.admitCommands(this::submitToLog);
-        if (mergingQueue.isEmpty()) {
+        if (mergingQueue.getWaitingCount() < MAX_WAITING_MERGE_COUNT) {
             stagingQueue.admitCommands(this::submitToLog);
+        }
+        if (mergingQueue.getWaitingCount() == 0) {
             importQueue.admitCommands(this::submitToLog);
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Tick;
+import com.valmere.escrow.protocol.Keys;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,21 @@ class GroupPassTest {
         assertThat(ModelChain.serialize(chain.followers.getFirst().captureSnapshot()))
                 .as("a replica that was restored with a waiting pass")
                 .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
+    @Test
+    void aStagedBacklogRequestsNoFullPass() {
+        ModelStore store = chain.getStore(1);
+        chain.cutStore(store);
+        assertThat(store.spend(key, 3)).isTrue();
+        store.credit(Keys.ofAccount("1"), 1, false);
+        store.beginRecovery();
+        chain.mergeReport(store.createReport(1));
+        store.applyReply(chain.createReply(store));
+        chain.healStore(store);
+
+        assertThat(store.getExclusive(key)).isBetween(4L, 5L);
+        assertThat(getVisitCount() - initialVisitCount).isBetween(1L, STORE_COUNT / 4L);
     }
 
     private void applyDirectives() {

@@ -15,6 +15,7 @@ final class LogCompactor {
     /** Bounds the disk that a peer's slow transfer or catch-up can use. */
     private static final double MAX_RETAINED_INTERVALS = 32;
 
+    private static final double MAX_DEFERRED_INTERVALS = 1;
     private static final long PIN_TIMEOUT_MS = 60_000;
 
     private record Pin(long index, long expiryTimeMs) {}
@@ -41,11 +42,11 @@ final class LogCompactor {
     }
 
     void requestSnapshot() {
-        intervalsUntilSnapshot = 0;
+        intervalsUntilSnapshot = -MAX_DEFERRED_INTERVALS;
     }
 
-    boolean isSnapshotDue() {
-        return intervalsUntilSnapshot <= 0;
+    boolean isSnapshotDue(boolean isStateMachineBusy) {
+        return intervalsUntilSnapshot <= (isStateMachineBusy ? -MAX_DEFERRED_INTERVALS : 0);
     }
 
     /** Keeps the entries after {@code index}, which {@code peer} needs once its snapshot transfer has finished. */

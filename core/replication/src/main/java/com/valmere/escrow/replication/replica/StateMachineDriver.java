@@ -152,7 +152,10 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     void applyCommittedEntries() throws IOException {
         try {
             applyEntries();
-            if (isUsable && compactor.isSnapshotDue() && writer.isIdle() && appliedIndex > getSnapshotIndex()) {
+            if (isUsable
+                    && compactor.isSnapshotDue(stateMachine.isBusy())
+                    && writer.isIdle()
+                    && appliedIndex > getSnapshotIndex()) {
                 takeSnapshot();
             }
         } catch (RuntimeException e) {

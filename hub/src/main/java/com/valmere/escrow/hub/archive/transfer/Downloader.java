@@ -40,6 +40,7 @@ public final class Downloader {
     private static final long EXPECTED_BYTES_PER_POSITION = 32;
     private static final long MAX_EXPECTED_POSITION_COUNT = 32_768;
     private static final long RESUME_TIMEOUT_MS = 60_000;
+    private static final long DEFERRAL_POLL_INTERVAL_MS = 100;
 
     private final EventLoop loop;
     private final Rpc<ArchiveRequest, ArchiveResponse> rpc;
@@ -88,6 +89,14 @@ public final class Downloader {
     private BlockTransfer createTransfer(NodeId source, int store, long afterPosition) {
         FetchWindow window = windowBySource.computeIfAbsent(source, _ -> new FetchWindow(loop, rpc, source));
         return new BlockTransfer(loop, window, source, store, afterPosition);
+    }
+
+    private void startBulkTransfer(BlockTransfer transfer, long expectedSizeBytes) {
+        if (fence.defersBulkTransfers()) {
+            loop.schedule(DEFERRAL_POLL_INTERVAL_MS, () -> startBulkTransfer(transfer, expectedSizeBytes));
+        } else {
+            transfer.start(expectedSizeBytes);
+        }
     }
 
     private static long estimateSizeBytes(Source source, long afterPosition) {
@@ -144,7 +153,7 @@ public final class Downloader {
                 return;
             }
             bulkTransfers.submit(() -> {
-                transfer.start(expectedSizeBytes);
+                startBulkTransfer(transfer, expectedSizeBytes);
                 return stage.release();
             });
         }

@@ -55,6 +55,17 @@ public record Refills(
         }
     }
 
+    /** Requests the pass that makes the grants which a backlog's merge left out. */
+    public void requestPassForBacklog(Item item, Session session, boolean hasFreedUnits) {
+        if (hasFreedUnits) {
+            rebalancer.requestPass(item);
+        } else if (item.getUnassigned() > 0) {
+            rebalancer.requestGroupPass(item, session);
+        } else {
+            rebalancer.requestPassIfLow(item, session);
+        }
+    }
+
     /** Allocates stock that the hub has added to an item. */
     public void allocateByPolicy(Item item) {
         item.setFlag(Escrow.Flag.PINNED, false);

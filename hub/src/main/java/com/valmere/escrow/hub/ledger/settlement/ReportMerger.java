@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.allocation.Denials;
 import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.StormDetector;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -23,6 +24,7 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.KeySumsReader;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
+import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -49,6 +51,7 @@ public record ReportMerger(
         StoreQuotas quotas,
         ShardQuota shardQuota,
         LedgerClock clock,
+        StormDetector stormDetector,
         WorkCounts workCounts) {
 
     /** Returns false for a report that {@link #merge} would ignore, and for one that only renews a lease. */
@@ -83,6 +86,7 @@ public record ReportMerger(
             }
             return Results.ofConflict(excess.get());
         }
+        stormDetector.addBacklogKeys(report.getIsPartial() ? report.getSums().getKeyCount() : 0);
         if (KeyRangeSums.hasNextFragment(report)) {
             session.getFragments().setReports(reports);
             return Results.ofOk();
@@ -212,9 +216,10 @@ public record ReportMerger(
     private SumApplier applySums(Session session, List<Report> reports, boolean isNewEpoch) {
         SumApplier applier = new SumApplier(parts, session, isNewEpoch);
         for (int i = 0; i < reports.size(); i++) {
-            applier.applyWithGrants(reports.get(i).getSums(), i == reports.size() - 1);
-            workCounts.add(
-                    WorkCounts.Kind.MERGED_ENTRY, reports.get(i).getSums().getKeyCount());
+            KeySums sums = reports.get(i).getSums();
+            applier.applyWithGrants(sums, i == reports.size() - 1);
+            workCounts.add(WorkCounts.Kind.MERGED_ENTRY, sums.getKeyCount());
+            stormDetector.addBacklogKeys(isNewEpoch ? sums.getKeyCount() : 0);
         }
         return applier;
     }

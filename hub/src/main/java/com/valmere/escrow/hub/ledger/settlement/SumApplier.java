@@ -132,7 +132,7 @@ public final class SumApplier {
     private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {
         // A later report may have spent the standby units that a grant would promote.
         if (!isLastReport && item.mayHaveStandby()) {
-            refills.requestPassIfPlanned(item);
+            refills.requestPassForBacklog(item, session, received > 0 || sum.released > 0 || sum.standbyChange > 0);
             return;
         }
         if (received > 0) {

@@ -36,6 +36,7 @@ final class ArchiveCluster implements LedgerClient {
     final Simulator simulator;
     final long[] confirmedPositions;
     final long[] mergedPositions;
+    final Map<NodeId, Ledger> ledgers = new HashMap<>();
     boolean isLedgerAvailable = true;
     int gatewayHub = 1;
 
@@ -69,12 +70,9 @@ final class ArchiveCluster implements LedgerClient {
     void startArchive(NodeId node) {
         SimulatedHost host = simulator.getHost(node);
         NodeContext context = host.start();
-        Archive archive = new Archive(
-                context,
-                Runnable::run,
-                context.loop(),
-                this,
-                new Ledger(node.group(), SHARD_COUNT, 0, new RecordFile(host.getDisk(), _ -> {})));
+        Ledger ledger = new Ledger(node.group(), SHARD_COUNT, 1, new RecordFile(host.getDisk(), _ -> {}));
+        ledgers.put(node, ledger);
+        Archive archive = new Archive(context, Runnable::run, context.loop(), this, ledger);
         archive.registerRoutes(host.getRoutes());
         archives.put(node, archive);
     }
