@@ -64,7 +64,7 @@ public final class Settlement {
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
         // In a storm, every fence comes here for every overcommitted item, and few of them are in deficit.
-        if (escrow.mayHaveStandby() && sessions.isShortagePartitioned(escrow)) {
+        if (!escrow.hasFlag(Escrow.Flag.SATURATED) && sessions.isShortagePartitioned(escrow)) {
             return;
         }
         List<Session> liveHolders = getLiveHolders(escrow);
