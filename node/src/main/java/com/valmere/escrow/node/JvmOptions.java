@@ -97,7 +97,12 @@ public final class JvmOptions {
             "-XX:MaxTenuringThreshold=1",
             // Memory that the heap released, or took only to collect less often, would fault inside a later pause.
             "-XX:MaxHeapFreeRatio=100",
-            "-XX:GCTimeRatio=3");
+            "-XX:GCTimeRatio=3",
+            // A storm takes branches that calm traffic never does, so the merge is compiled again just when the cores
+            // are
+            // busiest. Less inlining makes that a third of the work. journal/storm-merge.md has the measurements.
+            "-XX:FreqInlineSize=120",
+            "-XX:InlineSmallCode=800");
 
     private JvmOptions() {}
 
