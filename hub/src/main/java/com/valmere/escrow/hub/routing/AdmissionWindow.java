@@ -10,6 +10,12 @@ final class AdmissionWindow {
     /** The weight that the earlier commands keep at each new one. A single duration is too coarse, at a resolution of 1 ms. */
     private static final double HISTORY_WEIGHT = 0.9;
 
+    /** Leaves the event loop a quarter of its time for other work. */
+    private static final double MAX_LOOP_SHARE = 0.75;
+
+    /** Bounds the effect of a pause on the measured durations. */
+    private static final double MAX_SPACING_MS = 100;
+
     private final int maxCost;
     private double recentCost;
     private double recentApplyTimeMs;
@@ -18,6 +24,14 @@ final class AdmissionWindow {
     AdmissionWindow(int maxCost) {
         this.maxCost = maxCost;
         this.costLimit = maxCost / 4;
+    }
+
+    /**
+     * Returns how long the command after one of {@code cost} waits to enter the log. Commands that entered together would be
+     * applied together, and a borrow would wait for all of them on the leader, on a follower, and on the leader again.
+     */
+    double getSpacingMs(int cost) {
+        return recentCost == 0 ? 0 : Math.min(MAX_SPACING_MS, cost * recentApplyTimeMs / recentCost / MAX_LOOP_SHARE);
     }
 
     int getCostLimit() {

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.routing;
 
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.OverloadedException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,6 +14,9 @@ import java.util.function.Supplier;
 final class BulkQueue {
     /** Holds a full partial report from each of 300 stores. A key takes about 6 bytes. */
     private static final int MAX_QUEUED_COST = 10_000_000;
+
+    /** Shorter commands enter the log together. */
+    private static final long MIN_SPACING_MS = 4;
 
     /** Enters a command into the Raft log. */
     interface Log {
@@ -33,11 +37,17 @@ final class BulkQueue {
             CompletableFuture<CommandResult> result) {}
 
     private final List<Entry> entries = new ArrayList<>();
+    private final EventLoop loop;
+    private final Runnable admissionTask;
     private final AdmissionWindow window;
     private int queuedCost;
     private int inFlightCost;
+    private boolean isSpacing;
 
-    BulkQueue(int maxInFlightCost) {
+    /** @param admissionTask runs when the spacing after a command has ended, and calls {@link #admitCommands} */
+    BulkQueue(EventLoop loop, int maxInFlightCost, Runnable admissionTask) {
+        this.loop = loop;
+        this.admissionTask = admissionTask;
         this.window = new AdmissionWindow(maxInFlightCost);
     }
 
@@ -69,17 +79,26 @@ final class BulkQueue {
     /** Passes to {@code log} the commands that fit within the window, by priority and then by age. */
     void admitCommands(Log log) {
         List<Entry> admitted = new ArrayList<>();
+        double spacingMs = 0;
         for (MergePriority priority : MergePriority.values()) {
             for (Iterator<Entry> iterator = entries.iterator();
-                    iterator.hasNext() && inFlightCost < window.getCostLimit(); ) {
+                    iterator.hasNext() && !isSpacing && inFlightCost < window.getCostLimit(); ) {
                 Entry entry = iterator.next();
                 if (entry.priority().get() == priority) {
                     iterator.remove();
                     admitted.add(entry);
                     queuedCost -= entry.ownCost();
                     inFlightCost += entry.cost();
+                    spacingMs += window.getSpacingMs(entry.cost());
+                    isSpacing = spacingMs >= MIN_SPACING_MS;
                 }
             }
+        }
+        if (spacingMs >= MIN_SPACING_MS) {
+            loop.schedule((long) spacingMs, () -> {
+                isSpacing = false;
+                admissionTask.run();
+            });
         }
         admitted.forEach(entry -> submitEntry(log, entry));
     }

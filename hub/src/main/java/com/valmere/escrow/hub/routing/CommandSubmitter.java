@@ -38,10 +38,10 @@ public final class CommandSubmitter {
     private final Ledger ledger;
     private final DoubleConsumer commitDurations;
     private final List<Runnable> commitListeners = new ArrayList<>();
-    private final BulkQueue mergingQueue = new BulkQueue(MAX_IN_FLIGHT_REPORT_COST);
-    private final BulkQueue stagingQueue = new BulkQueue(MAX_IN_FLIGHT_REPORT_COST);
-    private final BulkQueue importQueue = new BulkQueue(MAX_IN_FLIGHT_IMPORT_COST);
-    private final List<BulkQueue> bulkQueues = List.of(mergingQueue, stagingQueue, importQueue);
+    private final BulkQueue mergingQueue;
+    private final BulkQueue stagingQueue;
+    private final BulkQueue importQueue;
+    private final List<BulkQueue> bulkQueues;
     private boolean isNotificationScheduled;
     private long applyStartTimeMs;
 
@@ -49,6 +49,10 @@ public final class CommandSubmitter {
         this.ledger = ledger;
         this.loop = context.loop();
         this.replica = replica;
+        this.mergingQueue = new BulkQueue(loop, MAX_IN_FLIGHT_REPORT_COST, this::admitBulkCommands);
+        this.stagingQueue = new BulkQueue(loop, MAX_IN_FLIGHT_REPORT_COST, this::admitBulkCommands);
+        this.importQueue = new BulkQueue(loop, MAX_IN_FLIGHT_IMPORT_COST, this::admitBulkCommands);
+        this.bulkQueues = List.of(mergingQueue, stagingQueue, importQueue);
         ledger.setCommandStartListener(() -> applyStartTimeMs = loop.getMonotonicTimeMs());
         this.commitDurations = context.metrics()
                 .createDurationHistogram("escrow_hub_command_duration_seconds", "Time to commit a ledger command.");

@@ -18,6 +18,17 @@ class AdmissionWindowTest {
     }
 
     @Test
+    void spacesCommandsByMoreThanTheirDurationButNotByAWholePause() {
+        assertThat(window.getSpacingMs(20_000)).isZero();
+
+        window.recordCommand(10_000, 6, 40);
+        assertThat(window.getSpacingMs(20_000)).isEqualTo(16);
+
+        window.recordCommand(10_000, 5_000, 5_040);
+        assertThat(window.getSpacingMs(20_000)).isEqualTo(100);
+    }
+
+    @Test
     void slowCommitsOfFastCommandsDoNotShrinkIt() {
         window.recordCommand(10_000, 0, 500);
         assertThat(window.getCostLimit()).isEqualTo(128_000);
