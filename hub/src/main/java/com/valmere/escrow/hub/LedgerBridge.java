@@ -20,7 +20,7 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     private static final long FENCE_POLL_INTERVAL_MS = 100;
 
     /** A storm takes longer only with too few shards, and those leave other cores idle. journal/storm-merge.md has the figures. */
-    private static final long MAX_DEFERRAL_MS = 6_000;
+    private static final long MAX_DEFERRAL_MS = 10_000;
 
     private final EventLoop ledgerLoop;
     private final EventLoop archiveLoop;
