@@ -74,6 +74,28 @@ class GroupPassTest {
         assertThat(getVisitCount() - initialVisitCount).isBetween(1L, STORE_COUNT / 4L);
     }
 
+    @Test
+    void aStockImportPostponesItsOwnPassesButNotThoseOfSales() throws IOException {
+        long importedKey = chain.addDeliveredItem(
+                LongStream.generate(() -> 30).limit(STORE_COUNT / 2).toArray());
+        ModelStore importedStore = chain.getStore(STORE_COUNT);
+        chain.importStock(STORE_COUNT, importedKey, 1);
+        chain.followers.add(chain.restoreCopy());
+
+        assertThat(chain.sellUnits(chain.getStore(1), key, 3)).isTrue();
+
+        assertThat(chain.getStore(1).getExclusive(key)).isPositive();
+        assertThat(importedStore.getExclusive(importedKey))
+                .as("only its own goods")
+                .isEqualTo(1);
+
+        chain.runUntilConverged();
+
+        assertThat(importedStore.getExclusive(importedKey)).isGreaterThan(1);
+        assertThat(ModelChain.serialize(chain.followers.getFirst().captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
     private void applyDirectives() {
         for (ModelStore store : chain.stores) {
             while (chain.createReply(store).getDirectivesCount() > 0) {

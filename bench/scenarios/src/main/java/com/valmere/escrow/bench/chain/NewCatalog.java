@@ -22,7 +22,7 @@ public final class NewCatalog {
     public static final int DELIVERY_LINE_COUNT = 5_000;
 
     /** The time for which a scenario stocks the shelves of the products that are sold meanwhile. */
-    public static final Duration EXPECTED_DURATION = Duration.ofMinutes(5);
+    public static final Duration EXPECTED_DURATION = Duration.ofMinutes(8);
 
     private static final int MANUFACTURER_COUNT = 10_000;
     private static final String ACCOUNT_PREFIX = "8";

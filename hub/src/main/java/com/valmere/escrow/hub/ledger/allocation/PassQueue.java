@@ -26,9 +26,13 @@ final class PassQueue {
         return Math.max(MIN_SLOTS_PER_GROUP, item.getCellSlotCount() / Long.SIZE);
     }
 
+    static boolean isDivided(Item item) {
+        return item.getCellSlotCount() > MAX_UNDIVIDED_SLOT_COUNT;
+    }
+
     /** Returns the bit of the store's group, or all bits if it is in none. */
     static long getGroupMask(Item item, Session store) {
-        return item.getCellSlotCount() > MAX_UNDIVIDED_SLOT_COUNT && item.hasCell(store)
+        return isDivided(item) && item.hasCell(store)
                 ? 1L << (item.getSlotOf(store) / getSlotsPerGroup(item))
                 : ALL_GROUPS;
     }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rebalancer {
     private static final int STORE_VISITS_PER_TICK = 30_000;
+    private static final int RESTOCK_VISITS_PER_TICK = 60_000;
+    private static final int IMPORT_PAUSE_TICK_COUNT = 20;
 
     private final EscrowTable table;
     private final Sessions sessions;
@@ -36,11 +38,17 @@ public final class Rebalancer {
     private final WatchedKeys watchedKeys;
     private final LedgerClock clock;
     private final PassQueue queue = new PassQueue();
+
+    /** The passes that follow new stock in many stores. An import queues half a minute of them, for which no sale should wait. */
+    private final PassQueue restockQueue = new PassQueue();
+
     private final BitSet restockedItems = new BitSet();
     private final BitSet lentItems = new BitSet();
 
     /** What is left of the current tick's budget. */
     private int remainingVisitCount;
+
+    private int restockPauseTickCount;
 
     public Rebalancer(EscrowTable table, Sessions sessions, Grants grants, WatchedKeys watchedKeys, LedgerClock clock) {
         this.table = table;
@@ -53,24 +61,32 @@ public final class Rebalancer {
 
     /** Requests a full pass. */
     public void requestPass(Item item) {
-        queue.addRequest(item, PassQueue.ALL_GROUPS, clock.getLedgerIndex());
+        selectQueue(item).addRequest(item, PassQueue.ALL_GROUPS, clock.getLedgerIndex());
     }
 
     /** Requests a pass that includes {@code store}. */
     void requestGroupPass(Item item, Session store) {
-        queue.addRequest(item, PassQueue.getGroupMask(item, store), clock.getLedgerIndex());
+        selectQueue(item).addRequest(item, PassQueue.getGroupMask(item, store), clock.getLedgerIndex());
     }
 
     /** Requests the pass that allocates what {@code store} has released. Its own group would only take the units back. */
     void requestPassForRelease(Item item, Session store) {
         long waitingGroups = item.getWaitingGroups();
-        queue.addRequest(
-                item, waitingGroups == 0 ? PassQueue.getGroupMask(item, store) : waitingGroups, clock.getLedgerIndex());
+        selectQueue(item)
+                .addRequest(
+                        item,
+                        waitingGroups == 0 ? PassQueue.getGroupMask(item, store) : waitingGroups,
+                        clock.getLedgerIndex());
     }
 
     /** Has the item's next pass fill every margin. Otherwise the stores that were stocked first would keep most of the limit. */
     public void markRestocked(Item item) {
         restockedItems.set(item.getIndex());
+    }
+
+    /** Call for each command of a stock import, whose next commands would make the passes obsolete. */
+    public void postponeRestockPasses() {
+        restockPauseTickCount = IMPORT_PAUSE_TICK_COUNT;
     }
 
     /** Records that a store has given up units for a borrower, whose sale then requests the pass that refills that store. */
@@ -93,18 +109,33 @@ public final class Rebalancer {
 
     /** Returns whether a pass that was requested at or before {@code ledgerIndex} has yet to run. */
     public boolean hasRequestThrough(long ledgerIndex) {
-        return queue.hasRequestThrough(ledgerIndex);
+        return queue.hasRequestThrough(ledgerIndex) || restockQueue.hasRequestThrough(ledgerIndex);
     }
 
     /** Runs the oldest passes. An item stays in the queue while {@code isAwaited} is true for it. */
     public void runPasses(LongPredicate isAwaited) {
-        remainingVisitCount = STORE_VISITS_PER_TICK;
-        for (int count = queue.getSize(); count > 0 && remainingVisitCount > 0; count--) {
-            Item item = table.getItem(queue.removeFirst());
+        runQueue(queue, STORE_VISITS_PER_TICK, isAwaited);
+        if (restockPauseTickCount > 0) {
+            restockPauseTickCount--;
+        } else {
+            runQueue(restockQueue, RESTOCK_VISITS_PER_TICK, isAwaited);
+        }
+    }
+
+    private PassQueue selectQueue(Item item) {
+        boolean followsNewStock =
+                restockedItems.get(item.getIndex()) || item.getWaitingGroups() == PassQueue.ALL_GROUPS;
+        return followsNewStock && PassQueue.isDivided(item) ? restockQueue : queue;
+    }
+
+    private void runQueue(PassQueue requests, int visitCount, LongPredicate isAwaited) {
+        remainingVisitCount = visitCount;
+        for (int count = requests.getSize(); count > 0 && remainingVisitCount > 0; count--) {
+            Item item = table.getItem(requests.removeFirst());
             long groupMask = item.getRequestedGroups();
             item.setRequestedGroups(0);
             if (isAwaited.test(item.getKey())) {
-                queue.addRequest(item, groupMask, clock.getLedgerIndex());
+                requests.addRequest(item, groupMask, clock.getLedgerIndex());
             } else {
                 runPass(item, groupMask);
             }
@@ -297,6 +328,8 @@ public final class Rebalancer {
     public RebalancerImage toImage() {
         RebalancerImage.Builder image = RebalancerImage.newBuilder();
         queue.saveTo(image);
+        restockQueue.saveTo(image.getRestockQueueBuilder());
+        image.setRestockPauseTickCount(restockPauseTickCount);
         return image.setLentItems(ByteString.copyFrom(lentItems.toByteArray()))
                 .setRestockedItems(ByteString.copyFrom(restockedItems.toByteArray()))
                 .build();
@@ -307,5 +340,7 @@ public final class Rebalancer {
         restockedItems.or(BitSet.valueOf(image.getRestockedItems().asReadOnlyByteBuffer()));
 
         queue.restoreFrom(image);
+        restockQueue.restoreFrom(image.getRestockQueue());
+        restockPauseTickCount = image.getRestockPauseTickCount();
     }
 }

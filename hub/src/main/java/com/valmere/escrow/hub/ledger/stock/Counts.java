@@ -66,6 +66,7 @@ public record Counts(
             }
             items.add(item);
         }
+        refills.rebalancer().postponeRestockPasses();
         IntSortedSet skippedStores = new IntAVLTreeSet();
         int appliedCount = 0;
         int countedBeforeCount = 0;
