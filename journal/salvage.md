@@ -68,3 +68,9 @@ accepted was rejected: some of them were refused. [Requests in doubt](requests-i
 One run on a busy 32-core machine, with one store and two shards: an old copy with 100,000 ten-line sales took 8.5 s to
 salvage, and the whole command 15.6 s. A diverged store sends its whole retained log through the operator's machine; an
 intact one sends one page. The command has not run with 1,800 stores.
+
+## The order of the logs
+
+The current log came first. After a restore of the hubs, its voids then preceded their sales on a found disk, so an
+`escrow:salvage` void undid each, and the history checker's consumer saw the sale undone under two ids. It now comes last.
+Two found disks in the wrong order can still do that to the feed, though not to the balances.

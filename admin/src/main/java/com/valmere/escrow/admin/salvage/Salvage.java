@@ -197,7 +197,7 @@ public final class Salvage {
         // The restart point of an interrupted salvage may restart the store after its fence.
         waitForStore(store, "stop recording", _ -> fenceStore(store) && client.tryCloseHistory(store));
         List<NamedLog> logs = new ArrayList<>();
-        logs.add(currentLog);
+
         client.probeNodes(store)
                 .forEach((node, nodeLogs) -> nodeLogs.preservedLogs()
                         .forEach(log -> logs.add(compareLog(
@@ -206,6 +206,8 @@ public final class Salvage {
                                 new RemoteLog(client, List.of(node), log.name()),
                                 false))));
         logs.addAll(listStoppedLogs(store, stoppedLogs));
+        // Last, so that its voids find the sales of earlier branches, and keep their feed ids after a restore.
+        logs.add(currentLog);
         return salvageLogs(store, logs);
     }
 

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * used once.
  */
 final class VoidMatcher {
-    /** The till of the void that undoes a salvaged sale whose own void is already in the history. */
-    private static final String SALVAGE_TILL = "escrow:salvage";
-
     /** How far a void's recorded time may precede that of its sale on another branch. */
     private static final long MAX_CLOCK_SKEW_MS = Duration.ofDays(1).toMillis();
 
@@ -104,6 +101,6 @@ final class VoidMatcher {
     private static Identity deriveVoidIdentity(Identity sale) {
         long hash = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(sale.sequence()) + sale.till().hashCode());
-        return new Identity(SALVAGE_TILL, hash >>> 12);
+        return new Identity(Identity.SALVAGE_TILL, hash >>> 12);
     }
 }

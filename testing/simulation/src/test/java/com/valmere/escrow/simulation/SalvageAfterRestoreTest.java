@@ -11,6 +11,7 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,29 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     @Override
     long getDeduplicationWindowMs() {
         return 0;
+    }
+
+    @Test
+    void aVoidFindsItsSaleOnTheFoundDiskOfAnEarlierBranch() throws IOException {
+        Map<NodeId, SimulatedDisk> hubBackups = createBackups(listHubNodes());
+        List<StoppedLog> foundLogs = new ArrayList<>();
+        forkStore(
+                () -> {
+                    sellItems(1, 1);
+                    foundLogs.addAll(copyLogs());
+                },
+                () -> postOperation(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1))));
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        List<String> feedIds = callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id");
+        restoreBackups(listHubNodes(), hubBackups);
+
+        salvage.restartStores(STORES, foundLogs);
+
+        assertRecovered(0);
+        assertThat(callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id"))
+                .hasSize(2)
+                .isEqualTo(feedIds);
     }
 
     @Test

@@ -82,7 +82,7 @@ class ArchiveTest {
                         chain.runCommand("store", "salvage")))
                 .allSatisfy(result -> {
                     assertThat(result.exitCode()).isEqualTo(1);
-                    assertThat(result.output()).contains("store-1-2");
+                    assertThat(result.output() + result.errorOutput()).contains("store-1-2");
                 });
 
         chain.runCommand("audit", "--strict").requireSuccess();

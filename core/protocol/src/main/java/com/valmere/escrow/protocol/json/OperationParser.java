@@ -58,8 +58,9 @@ public final class OperationParser {
     /** @param newGiftCardCode the code of the card that a gift-card issue creates; null for any other type */
     public ParsedRequest parseRequest(OperationType type, byte[] body, @Nullable String newGiftCardCode) {
         RequestFields fields = RequestFields.parse(body, type, getSchema(type), catalog);
-        if (fields.getIdentity().till().equals(PendingLine.TILL)) {
-            throw InvalidRequestException.ofField("till", "must not be the reserved name " + PendingLine.TILL);
+        String till = fields.getIdentity().till();
+        if (till.equals(PendingLine.TILL) || till.equals(Identity.SALVAGE_TILL)) {
+            throw InvalidRequestException.ofField("till", "must not be the reserved name " + till);
         }
         Operation operation = switch (type) {
             case SALE -> createSale(fields);

@@ -130,6 +130,7 @@ class OperationParserTest {
             RETURN          | restock              | {'restock':1}
             DELIVERY        | reason               | {'reason':'stolen'}
             DELIVERY        | till                 | {'till':'escrow:pending-delivery','sequence':1,'lines':[]}
+            DELIVERY        | till                 | {'till':'escrow:salvage','sequence':1,'lines':[]}
             WRITE_OFF       | reason               | {'reason':'found'}
             WRITE_OFF       | goods_in_hand        | {'goods_in_hand':true}
             RETURN          | account              | {'till':1,'sequence':1,'lines':[],'restore_points':1}
