@@ -14,6 +14,8 @@ lost the operations that only that hub had. The check compared last operations a
 | A chained checksum of the blocks | Not built. Hubs compact at different times, so their block boundaries differ. |
 | **An additive digest in each block header** | Chosen. A range's digest is a sum over headers, plus the two blocks at its ends. Files of release 0.1.0 are decoded once for each process. |
 
+The digest takes 132 of the 900 ns in which a ten-line sale is encoded: thread CPU time, the best of 60 rounds on a busy machine.
+
 ## Repair
 
 | Option | Verdict |

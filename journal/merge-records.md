@@ -51,3 +51,7 @@ The disaster runs gained forked archives, shards from different backups, and pro
 | An old copy had a retry of a sale whose own log and archive were lost. It was recorded after the range had ended, so it counted again. | The range's identities also show what is merged, if none of their holes was filled. |
 | A store's clock was set back by 9 hours before a rollback. Its whole earlier history was then "recorded after" the shard's last event, and counted twice. | A later branch is a suffix, so only the operations after the last one with a fitting time can belong to it. |
 | A repeated salvage repaired a fork before it read the store's log, and assumed the wrong branch. The log then equalled the history, so the page with the proof was skipped. | No page of a range with assumptions is skipped. |
+| The merged branch's log was destroyed, and all hubs had a later branch after the conflicting positions. No page covered that part, so it stayed out of the balances. | After an assumption, operations that were recorded after the range's end count as unmerged. |
+| Two rollbacks left three branches in one block, and no hub had exactly the merged one. | The estimate takes operations, not a hub: one is rolled back if another branch has a later one at the same or a lower position. |
+
+The last two each took about 650 seeds, and both were estimates without the merged branch's log. More such cases are likely.

@@ -113,21 +113,38 @@ final class ForkedRange {
         return records;
     }
 
-    /** Each branch begins after the one before it has ended, so the shard's is the last that began before the range ended. */
-    private List<RecordedOperation> selectMergedBranch(MergedRange range, long laterBranchStart) {
+    /**
+     * Returns the operations that the store's log had when {@code range} ended. An operation was rolled back by then if
+     * another branch has a later one at the same or a lower position.
+     */
+    List<RecordedOperation> selectMergedBranch(MergedRange range, long laterBranchStart) {
         if (!MergedRanges.hasEndTime(range)) {
             return branches.getFirst();
         }
-        return branches.stream()
-                .map(branch -> branch.stream()
-                        .filter(recorded -> isInRange(range, recorded.position())
-                                && !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()))
-                        .toList())
-                .filter(branch -> !branch.isEmpty())
-                .max(Comparator.comparingLong(branch -> branch.getLast().recordedAtMs()))
-                .orElseGet(() -> branches.getFirst().stream()
+        List<Set<RecordedOperation>> branchSets =
+                branches.stream().map(Set::copyOf).toList();
+        List<RecordedOperation> candidates = branches.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .filter(recorded -> isInRange(range, recorded.position())
+                        && !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()))
+                .sorted(Comparator.comparingLong(RecordedOperation::position)
+                        .thenComparingLong(recorded -> -recorded.recordedAtMs()))
+                .toList();
+        List<RecordedOperation> merged = new ArrayList<>();
+        for (RecordedOperation recorded : candidates) {
+            if (merged.isEmpty()
+                    || recorded.recordedAtMs() > merged.getLast().recordedAtMs()
+                    || branchSets.stream()
+                            .anyMatch(branch -> branch.containsAll(List.of(merged.getLast(), recorded)))) {
+                merged.add(recorded);
+            }
+        }
+        return merged.isEmpty()
+                ? branches.getFirst().stream()
                         .filter(recorded -> recorded.position() <= laterBranchStart)
-                        .toList());
+                        .toList()
+                : merged;
     }
 
     private static boolean isInRange(MergedRange range, long position) {

@@ -128,6 +128,20 @@ final class MergeExceptions {
         return provenByPosition.containsKey(position) || assumedByPosition.containsKey(position);
     }
 
+    /** Returns whether {@code recorded} continues a later branch that an assumption has already found in {@code range}. */
+    boolean isOnLaterBranch(MergedRange range, RecordedOperation recorded) {
+        return MergedRanges.hasEndTime(range)
+                && MergedRanges.isRecordedAfter(
+                        range,
+                        Math.min(
+                                recorded.recordedAtMs(),
+                                range.getLastOperation().getRecordedAtMs()))
+                && !provenRanges.contains(recorded.position())
+                && !assumedByPosition
+                        .subMap(range.getAfterPosition() + 1, recorded.position())
+                        .isEmpty();
+    }
+
     boolean hasAssumptions(MergedRange range) {
         return !assumedByPosition
                 .subMap(range.getAfterPosition() + 1, range.getLastPosition() + 1)

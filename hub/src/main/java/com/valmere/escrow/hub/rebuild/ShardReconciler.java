@@ -119,7 +119,10 @@ final class ShardReconciler {
         boolean isSalvaged = Generations.isSalvagePosition(position);
         int mergedCount = unmatchedCounts.remove(fingerprint);
         changesGaps |= mergedCount != 0;
-        if (isInRange && !exceptions.hasException(recorded)) {
+        if (nextRange != null
+                && isInRange
+                && !exceptions.hasException(recorded)
+                && !exceptions.isOnLaterBranch(nextRange.getValue(), recorded)) {
             mergedCount++;
         }
         // A merged charge may have been queued on the shard's branch. A page stages one at its original position.

@@ -197,6 +197,32 @@ class ArchiveForkTest extends SalvageFixture {
     }
 
     @Test
+    void laterBranchThatEveryHubHasAfterTheConflictIsMergedWithoutAnyLog() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        recordRefusal();
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        Map<NodeId, SimulatedDisk> hubBackups = createBackups(listFirstHubNodes());
+        STORE_NODES.forEach(this::destroyNode);
+        deleteArchives(listHubNodes());
+        archiveFilter.heal();
+        restoreBackups(STORE_NODES, backups);
+        sellItems(1, 10);
+        sellItems(1, 100);
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        restoreBackups(listFirstHubNodes(), hubBackups);
+        reportFilter.heal();
+
+        rebuildStore(List.of());
+
+        assertRecovered(111);
+    }
+
+    @Test
     void unreportedSaleThatTheArchiveSkippedIsNotSubtractedBeforeItsSalvage() throws IOException {
         client.await(createSale(100));
         simulator.runFor(UPLOAD_TIME_MS);
