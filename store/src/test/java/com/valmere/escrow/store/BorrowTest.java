@@ -28,6 +28,19 @@ class BorrowTest {
     private final ScriptedShard shard = store.hubs.getShardOfKey(milk);
 
     @Test
+    void aCoveredPrefetchOfAnAccountReachesTheShardOnce() {
+        long account = store.addAccount("77", 20_000, 20_000);
+
+        store.post("/v1/prefetch", Map.of("account", "77"));
+        store.simulator.runFor(3_000);
+
+        assertThat(store.hubs.getShardOfKey(account).acceptedReports)
+                .flatMap(report -> report.getBorrowsList())
+                .filteredOn(borrow -> borrow.getKey() == account)
+                .hasSize(1);
+    }
+
+    @Test
     void aSaleWaitsForItsGrantAndHoldsUpNoOther() {
         CompletableFuture<HttpResponse> waiting = store.sendSale("milk", 5);
         assertThat(waitForBorrow(1)).isEqualTo(5);

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.ledger.allocation.Borrows;
 import com.valmere.escrow.hub.ledger.allocation.Denials;
 import com.valmere.escrow.hub.ledger.allocation.Grants;
 import com.valmere.escrow.hub.ledger.allocation.OvercommittedItems;
+import com.valmere.escrow.hub.ledger.allocation.PrefetchHolds;
 import com.valmere.escrow.hub.ledger.allocation.RationingPolicy;
 import com.valmere.escrow.hub.ledger.allocation.Rebalancer;
 import com.valmere.escrow.hub.ledger.allocation.Recalls;
@@ -81,6 +82,7 @@ final class Shard {
 
     private final DemandTokens demandTokens = new DemandTokens();
     private final SellOutDetector sellOutDetector = new SellOutDetector(clock);
+    private final PrefetchHolds prefetchHolds = new PrefetchHolds(clock);
     private final Refills refills;
     private final Denials denials;
     private final Borrows borrows;
@@ -107,7 +109,7 @@ final class Shard {
                 policy,
                 grants,
                 rebalancer,
-                new BalanceSlices(sessions, grants, recalls, watchedKeys, shardCount));
+                new BalanceSlices(sessions, grants, recalls, watchedKeys, prefetchHolds, shardCount));
         stockRecords = new StockRecords(table);
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
@@ -163,6 +165,7 @@ final class Shard {
 
     boolean needsTick() {
         return !borrows.getKeys().isEmpty()
+                || !prefetchHolds.isEmpty()
                 || !adjustments.getWaitingKeys().isEmpty()
                 || rebalancer.hasRequestThrough(Long.MAX_VALUE)
                 || stormDetector.isStorm();
@@ -205,6 +208,7 @@ final class Shard {
             case UPDATE_SETTINGS -> updateSettings(command);
             case TICK -> {
                 clock.countTick();
+                refills.balanceSlices().expirePrefetches(table);
                 stormDetector.countTick();
                 if (!stormDetector.isStorm()) {
                     rebalancer.runPasses(this::isAwaited);
@@ -309,6 +313,7 @@ final class Shard {
         denials.saveTo(image);
         stockRecords.saveTo(image);
         borrows.saveTo(image);
+        prefetchHolds.saveTo(image);
         settlement.saveTo(image);
         adjustments.saveTo(image);
         return image.setDemandTokens(demandTokens.toImage())
@@ -335,6 +340,7 @@ final class Shard {
         rebalancer.restore(image.getRebalancer());
         sellOutDetector.restore(image.getSellOut());
         borrows.restoreFrom(image);
+        prefetchHolds.restoreFrom(image);
         settlement.restoreFrom(image);
         adjustments.restoreFrom(image);
         demandTokens.restore(image.getDemandTokens());

@@ -38,6 +38,27 @@ class PointsTest {
         assertThat(borrowWhileHomeIsSilent(BALANCE - 700)).isEqualTo(BALANCE - 700);
     }
 
+    @Test
+    void aRedemptionDemotesThePointsOfASecondPrefetchOnlyAfterItsHold() {
+        Borrow.Builder prefetch =
+                Borrow.newBuilder().setKey(account).setQuantity(5_000).setIsPrefetch(true);
+        for (int i = 0; i < 2; i++) {
+            chain.mergeReport(home.createReport(Integer.MAX_VALUE).toBuilder()
+                    .addBorrows(prefetch)
+                    .build());
+            home.applyReply(chain.createReply(home));
+        }
+
+        assertThat(home.spend(account, 700)).isTrue();
+        chain.mergeReport(home.createReport(Integer.MAX_VALUE));
+        assertThat(chain.createReply(home).getDirectivesList()).noneMatch(directive -> directive.hasDemotion());
+
+        for (int i = 0; i < 15; i++) {
+            chain.applyTick();
+        }
+        assertThat(chain.createReply(home).getDirectivesList()).anyMatch(directive -> directive.hasDemotion());
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 12", "300, 5", "4000, 42"})
     void aBorrowOfPointsThatASilentStorePrefetchedLastsAsLongAsItsSaleWaits(int timeoutMs, int expectedTickCount) {

@@ -45,6 +45,9 @@ public final class Borrows {
         final Map<Waiter, Need> needs = new LinkedHashMap<>();
         long prefetchQuantity;
         long prefetchExpiryTimeMs;
+        /** The shard must learn of an account's prefetch even if it is covered, so that it does not demote the points. */
+        boolean isPrefetchUnsent;
+
         boolean isInFlight;
         long sendTimeMs;
         /** What the last denial said that the store could obtain. */
@@ -105,11 +108,14 @@ public final class Borrows {
         } else if (!session.canBorrow(key)) {
             return false;
         }
-        if (state.getSlices().getExclusive(key) >= quantity || getDemands(key).size() >= MAX_PREFETCHED_KEY_COUNT) {
+        boolean isAlwaysSent = state.isUpgraded() && Keys.isAccount(key) && session.isLive();
+        if ((state.getSlices().getExclusive(key) >= quantity && !isAlwaysSent)
+                || getDemands(key).size() >= MAX_PREFETCHED_KEY_COUNT) {
             return false;
         }
         Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
         demand.prefetchQuantity = Math.max(demand.prefetchQuantity, quantity);
+        demand.isPrefetchUnsent = isAlwaysSent;
         demand.prefetchExpiryTimeMs = nowMs + 2 * context.timeouts().borrowTimeoutMs();
         if (session.isLive()) {
             requestBorrow(key, demand);
@@ -129,7 +135,9 @@ public final class Borrows {
                 return false;
             }
             long quantity = getBorrowQuantity(demand, nowMs);
-            if (quantity <= state.getSlices().getExclusive(entry.getLongKey())) {
+            boolean isPrefetchDue = demand.isPrefetchUnsent && demand.needs.isEmpty() && quantity > 0;
+            demand.isPrefetchUnsent = false;
+            if (!isPrefetchDue && quantity <= state.getSlices().getExclusive(entry.getLongKey())) {
                 return demand.needs.isEmpty();
             }
             demand.isInFlight = true;

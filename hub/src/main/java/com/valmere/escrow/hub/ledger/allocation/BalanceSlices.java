@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import java.util.List;
 
 /**
@@ -11,7 +12,12 @@ import java.util.List;
  * no claim. journal/points.md compares the alternatives.
  */
 public record BalanceSlices(
-        Sessions sessions, Grants grants, Recalls recalls, WatchedKeys watchedKeys, int shardCount) {
+        Sessions sessions,
+        Grants grants,
+        Recalls recalls,
+        WatchedKeys watchedKeys,
+        PrefetchHolds prefetchHolds,
+        int shardCount) {
 
     /** Bounds the memory that account slices take on a store node. */
     private static final int MAX_ACCOUNT_SLICES_PER_STORE = 131_072;
@@ -41,13 +47,25 @@ public record BalanceSlices(
         if (held > 0 && escrow.getStandby(session) == 0) {
             recalls.recallSlice(escrow, session, Math.max(0, held - excess));
         }
-        if (isStandbyOnly(escrow, session) && escrow.getTotalExclusive() > 0) {
+        if (isStandbyOnly(escrow, session)
+                && escrow.getTotalExclusive() > 0
+                && !prefetchHolds.deferDemotion(escrow.getKey(), session.getStore())) {
             recalls.demoteUnits(escrow, session, 0);
         }
         trimStandby(escrow);
         if (hasUnreachableExcess(escrow)) {
             watchedKeys.markForReview(escrow);
         }
+    }
+
+    /** Issues the demotions that expired prefetches have deferred. */
+    public void expirePrefetches(EscrowTable table) {
+        prefetchHolds.expireHolds(hold -> {
+            Session session = sessions.get(hold.getStore());
+            if (session.isLive()) {
+                restoreReserve(table.get(hold.getKey()), session);
+            }
+        });
     }
 
     /** Recalls standby points that exceed the balance. */

@@ -242,8 +242,11 @@ public record ReportMerger(
     /** Shrinks the borrow to the balance. A prefetch that would add nothing is denied, so that the store stops asking. */
     private void addPrefetch(Escrow escrow, Session session, Borrow borrow) {
         long quantity = Math.min(borrow.getQuantity(), escrow.getBalance());
-        if (quantity > escrow.getExclusive(session)
-                && parts.refills().balanceSlices().hasCapacityFor(escrow, session)) {
+        parts.refills().balanceSlices().prefetchHolds().countPrefetch(escrow.getKey(), session.getStore());
+        // A demotion in flight empties an exclusive part that looks sufficient.
+        long exclusive =
+                session.getDirectives().hasRecallOrDemotion(escrow.getKey()) ? 0 : escrow.getExclusive(session);
+        if (quantity > exclusive && parts.refills().balanceSlices().hasCapacityFor(escrow, session)) {
             borrows.queueBorrow(
                     session, borrow.toBuilder().setQuantity(quantity).build());
             watchedKeys.markForReview(escrow);

@@ -153,6 +153,9 @@ public final class SumApplier {
         if (isPurchase && (isLastReport || !escrow.mayHaveStandby())) {
             refills.refillSlice(escrow, session);
         }
+        if (sum.spent > 0 && !isBacklog) {
+            refills.balanceSlices().prefetchHolds().countRedemption(escrow.getKey(), session.getStore());
+        }
         if (isPurchase || sum.spent > 0 || sum.overdraft > 0 || sum.standbyChange != 0 || sum.released > 0) {
             refills.balanceSlices().restoreReserve(escrow, session);
         }
