@@ -69,9 +69,9 @@ public final class JvmOptions {
             // Methods are compiled with profiling only once, and with little inlining, which saves 4 MiB.
             "-XX:Tier3DelayOn=100000",
             "-XX:C1MaxInlineSize=6",
-            // Compiled code keeps the branches that have not run. Otherwise a change of leader discards much of it.
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
+            // A method that was deoptimized once keeps its untaken branches, so a change of leader discards less code.
+            "-XX:PerMethodTrapLimit=1",
+            "-XX:PerBytecodeTrapLimit=1",
             // On a busy machine, compilation and background work yield to the event loop. The values are nice values.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:VMThreadPriority=0",
