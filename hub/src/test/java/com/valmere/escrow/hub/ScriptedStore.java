@@ -92,6 +92,7 @@ public final class ScriptedStore {
             }
             send(unmergedReport.toBuilder()
                     .setEpoch(epoch)
+                    .setFormatVersion(formatVersion)
                     .setAllowanceIndex(allowanceIndex)
                     .setSendTimeMs(simulator.getTimeMs())
                     .build());
@@ -143,6 +144,7 @@ public final class ScriptedStore {
     public boolean appliesDirectives = true;
     public long allowanceIndex = Long.MAX_VALUE;
     public int gatewayHub = 1;
+    public int formatVersion;
     public long eventCountPerReport = 1;
     private final Simulator simulator;
     private final int store;

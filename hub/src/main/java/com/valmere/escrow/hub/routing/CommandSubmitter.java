@@ -32,6 +32,8 @@ public final class CommandSubmitter {
 
     /** A staged backlog's merge arrives a commit and a store's round trip later. This many merges fill that time. */
     private static final int MAX_WAITING_MERGE_COUNT = 10;
+    /** What a small report costs besides its keys. */
+    private static final int REPORT_BASE_COST = 10;
 
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
@@ -42,6 +44,8 @@ public final class CommandSubmitter {
     private final BulkQueue stagingQueue;
     private final BulkQueue importQueue;
     private final List<BulkQueue> bulkQueues;
+    private final AdmissionWindow deferrableWindow = new AdmissionWindow(MAX_IN_FLIGHT_REPORT_COST);
+    private int inFlightDeferrableCost;
     private boolean isNotificationScheduled;
     private long applyStartTimeMs;
 
@@ -89,7 +93,18 @@ public final class CommandSubmitter {
 
     /** Submits a small command for which no client waits. See {@link Replica#submitDeferrable}. */
     public CompletableFuture<CommandResult> submitDeferrable(LedgerCommand command) {
-        return submitToLog(command, BulkQueue.DurationListener.NONE, replica::submitDeferrable);
+        int cost = REPORT_BASE_COST + CommandCosts.getCost(command);
+        inFlightDeferrableCost += cost;
+        return submitToLog(
+                        command,
+                        (applyTimeMs, commitTimeMs) -> deferrableWindow.recordCommand(cost, applyTimeMs, commitTimeMs),
+                        replica::submitDeferrable)
+                .whenComplete((_, _) -> inFlightDeferrableCost -= cost);
+    }
+
+    /** Returns false while the deferrable commands in the log would delay a borrow. */
+    public boolean hasDeferrableCapacity() {
+        return inFlightDeferrableCost < deferrableWindow.getCostLimit();
     }
 
     public boolean hasBulkCommands() {

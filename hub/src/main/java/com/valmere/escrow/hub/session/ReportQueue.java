@@ -15,7 +15,9 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,7 @@ final class ReportQueue {
     private final CommandSubmitter submitter;
     private final ReplySender replySender;
     private final SessionMetrics metrics;
+    private final Deque<StoreLink> deferredLinks = new ArrayDeque<>();
     private List<Renewal> unconfirmedRenewals = new ArrayList<>();
     private boolean isConfirmingLeadership;
     private int waitingCost;
@@ -66,7 +69,7 @@ final class ReportQueue {
         }
         removeSupersededReports(link, received.report());
         int cost = CommandCosts.getCost(received.report());
-        boolean mustWait = link.hasSubmittedBulkReport;
+        boolean mustWait = link.hasSubmittedBulkReport || link.isDeferred;
         if (mustWait) {
             addRenewal(new Renewal(link, received, true));
         }
@@ -78,7 +81,38 @@ final class ReportQueue {
         link.waitingReports.add(received);
         link.lastSendTimeMs = received.report().getSendTimeMs();
         waitingCost += cost;
-        processWaitingReports(link);
+        if (!shouldDefer(link)) {
+            processWaitingReports(link);
+        } else if (!link.isDeferred) {
+            link.isDeferred = true;
+            deferredLinks.add(link);
+        }
+    }
+
+    /** An overloaded shard queues routine reports here, where borrows and renewals can overtake them, and not in its log. */
+    private boolean shouldDefer(StoreLink link) {
+        return (!deferredLinks.isEmpty() || !submitter.hasDeferrableCapacity())
+                && link.waitingReports.stream().map(ReceivedReport::report).allMatch(ReportQueue::isDeferrable)
+                && needsCommand(link, link.waitingReports.element().report());
+    }
+
+    private static boolean isDeferrable(Report report) {
+        return report.getIsPartial()
+                ? report.getStartPosition() == report.getEndPosition()
+                : ReportBatcher.isRoutine(report) && report.getBorrowsCount() == 0;
+    }
+
+    private void resumeDeferredLinks() {
+        while (!deferredLinks.isEmpty() && submitter.hasDeferrableCapacity()) {
+            StoreLink link = deferredLinks.remove();
+            link.isDeferred = false;
+            processWaitingReports(link);
+        }
+    }
+
+    /** The ledger can validate a report only after it has applied the store's earlier ones. */
+    private boolean needsCommand(StoreLink link, Report report) {
+        return link.submittedReportCount > 0 || ledger.changesState(report);
     }
 
     /** If the original is late because this shard is slow, its copies would only fill the store's queue. */
@@ -105,8 +139,7 @@ final class ReportQueue {
         while (!link.hasSubmittedBulkReport && !link.waitingReports.isEmpty()) {
             ReceivedReport received = link.waitingReports.remove();
             waitingCost -= CommandCosts.getCost(received.report());
-            // The ledger can validate a report only after it has applied the store's earlier ones.
-            if (link.submittedReportCount > 0 || ledger.changesState(received.report())) {
+            if (needsCommand(link, received.report())) {
                 submitReport(link, received);
             } else {
                 metrics.renewalCounter.accept(1);
@@ -133,6 +166,7 @@ final class ReportQueue {
         link.hasSubmittedBulkReport = isBulk;
         Runnable releaseSlot = () -> {
             link.submittedReportCount--;
+            resumeDeferredLinks();
             if (isBulk) {
                 link.hasSubmittedBulkReport = false;
                 processWaitingReports(link);

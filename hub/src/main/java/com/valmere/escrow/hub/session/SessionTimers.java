@@ -43,7 +43,7 @@ final class SessionTimers {
         }
         if (session.getMode() == SessionMode.SESSION_MODE_PARTITIONED) {
             checkReclaimDelay(link, session, nowMs);
-        } else if (link.hasSubmittedBulkReport) {
+        } else if (link.hasSubmittedBulkReport || link.isDeferred) {
             // The store is waiting for this shard, and its acknowledgements are in that report.
             grantGracePeriod(link, nowMs);
         } else {

@@ -20,6 +20,7 @@ final class StoreLink {
     final ArrayDeque<ReceivedReport> waitingReports = new ArrayDeque<>();
     int submittedReportCount;
     boolean hasSubmittedBulkReport;
+    boolean isDeferred;
     long lastSendTimeMs;
 
     // Written by ReplySender.

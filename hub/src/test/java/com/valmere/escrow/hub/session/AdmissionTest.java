@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
@@ -126,6 +127,33 @@ class AdmissionTest {
         assertThat(last.replies.getLast().getEpoch()).isOne();
         hubs.simulator.runUntil(() ->
                 sessions.stream().allMatch(session -> session.replies.getLast().getEpoch() == 2));
+    }
+
+    @Test
+    void borrowOvertakesTheRoutineReportsOfAnOverloadedShard() {
+        SimulatedHubs hubs = new SimulatedHubs(1, 1_500);
+        List<ScriptedStore> stores = ScriptedStore.connectStores(hubs.simulator, 1_500);
+        hubs.importProduct("milk", 1_000_000);
+        ScriptedStore borrower = stores.getFirst();
+        int shard = borrower.getSession("milk").shard;
+        long[] accountKeys = Arrays.copyOf(createAccountKeys(shard), 1_000);
+        List<ScriptedStore.Session> sessions = new ArrayList<>();
+        for (ScriptedStore store : stores.subList(1, stores.size())) {
+            store.formatVersion = FormatVersion.CURRENT;
+            sessions.add(store.getSession(shard));
+            sessions.getLast().reportSums(sums -> Arrays.stream(accountKeys).forEach(key -> sums.addCredited(key, 1)));
+        }
+        hubs.simulator.runUntil(() -> sessions.getFirst().isMerged());
+
+        long quantity = borrower.getSlice("milk") + 1;
+        borrower.borrow("milk", quantity);
+        hubs.simulator.runUntil(() -> borrower.getSlice("milk") >= quantity);
+
+        assertThat(sessions).filteredOn(session -> !session.isMerged()).hasSizeGreaterThan(sessions.size() / 3);
+        hubs.simulator.runFor(3_000);
+        assertThat(hubs.send("GET", "/v1/accounts/" + Keys.formatAccount(accountKeys[0]), "")
+                        .getLong("parked_points"))
+                .isEqualTo(sessions.size());
     }
 
     @Test
