@@ -87,12 +87,12 @@ public final class JvmOptions {
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=20",
             "-XX:ParallelGCThreads=4",
-            "-Xms64m",
+            "-Xms192m",
             "-XX:MaxRAMPercentage=50",
             // A pause copies the survivors, which during a snapshot are the whole young generation, and may be the
             // first to
             // touch the memory that it copies them to. journal/hub-pauses.md has the measurements.
-            "-XX:MaxNewSize=128m",
+            "-Xmn128m",
             // What outlives one collection is ledger pages and history, which are not worth copying again.
             "-XX:MaxTenuringThreshold=1",
             // Memory that the heap released, or took only to collect less often, would fault inside a later pause.

@@ -2,6 +2,7 @@ package com.valmere.escrow.node;
 
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.node.warmup.LeaderWarmUp;
+import com.valmere.escrow.protocol.block.ColumnCodec;
 import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.Node;
 import com.valmere.escrow.runtime.NodeContext;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link Node} on the production runtime. Call its methods on another thread than the event loop's. */
@@ -93,6 +95,11 @@ public final class NodeProcess implements AutoCloseable {
         CompletableFuture.runAsync(() -> registerNode(nodeFactory.apply(context), disk), loop)
                 .join();
         listeners.forEach(listener -> listener.config().setAutoRead(true));
+        if (config.id().role() == NodeId.Role.HUB) {
+            // The first catalog segment would otherwise link zstd on the ledger's loop, for hundreds of milliseconds.
+            loop.runInBackground(
+                    () -> ColumnCodec.encodeColumn(LongStream.range(0, 256).toArray()));
+        }
     }
 
     /** Returns {@code context} for the parts of a node that run beside its peer connections. */

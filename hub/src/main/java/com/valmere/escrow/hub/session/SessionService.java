@@ -41,6 +41,7 @@ public final class SessionService {
     private final ReportQueue reportQueue;
     private final SessionTimers timers;
     private final DirectiveRelay relay;
+    private final PushPacer pushPacer;
     private final Int2ObjectOpenHashMap<StoreLink> links = new Int2ObjectOpenHashMap<>();
     private long lastSweepAtMs;
     private boolean hasSubmittedTick;
@@ -54,6 +55,7 @@ public final class SessionService {
         this.replySender = new ReplySender(context, ledger, metrics);
         this.reportQueue = new ReportQueue(context.loop(), ledger, replica, submitter, replySender, metrics);
         this.relay = new DirectiveRelay(context, ledger);
+        this.pushPacer = new PushPacer(context.loop(), this::pushUpdate);
         this.timers = new SessionTimers(context, submitter, metrics);
 
         context.network().subscribe(Channel.SHARD_REPORT, this::handleReports);
@@ -151,8 +153,19 @@ public final class SessionService {
     private void pushUpdates() {
         if (replica.isLeader()) {
             for (int store : ledger.drainUpdatedStores()) {
-                replySender.pushUpdate(getLink(store));
+                if (getLink(store).isBorrowing(context.loop().getMonotonicTimeMs())) {
+                    pushUpdate(store);
+                } else {
+                    pushPacer.requestPush(store);
+                }
             }
+        }
+    }
+
+    private void pushUpdate(int store) {
+        // The ledger may have been reset while the push waited.
+        if (replica.isLeader() && ledger.getSession(store) != null) {
+            replySender.pushUpdate(getLink(store));
         }
     }
 

@@ -143,7 +143,7 @@ class AdmissionTest {
             sessions.add(store.getSession(shard));
             sessions.getLast().reportSums(sums -> Arrays.stream(accountKeys).forEach(key -> sums.addCredited(key, 1)));
         }
-        hubs.simulator.runUntil(() -> sessions.getFirst().isMerged());
+        hubs.simulator.runUntil(() -> sessions.stream().anyMatch(ScriptedStore.Session::isMerged));
 
         long quantity = borrower.getSlice("milk") + 1;
         borrower.borrow("milk", quantity);

@@ -21,11 +21,15 @@ final class InputQueue {
     /** Bounds the number of a sender's small messages too. */
     private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
 
+    /** A few milliseconds of work, for which a Raft message or a timer may wait. */
+    static final int REPORT_QUANTUM_BYTES = 32 << 10;
+
     private record Message(NodeId sender, int sizeBytes, Runnable delivery) {}
 
     private final Executor loop;
     private final Map<NodeId, Integer> queuedBytesBySender = new HashMap<>();
     private final ArrayDeque<Message> bulkMessages = new ArrayDeque<>();
+    private final ArrayDeque<Message> reportMessages = new ArrayDeque<>();
     private List<Message> regularMessages = new ArrayList<>();
     private boolean isDeliveryScheduled;
 
@@ -39,15 +43,20 @@ final class InputQueue {
         if (queuedBytesBySender.getOrDefault(sender, 0) >= capacityBytes) {
             return false;
         }
-        addMessage(
-                channel.isBulk() ? bulkMessages : regularMessages,
-                new Message(sender, sizeBytes + MESSAGE_OVERHEAD_BYTES, delivery));
+        addMessage(selectQueue(channel), new Message(sender, sizeBytes + MESSAGE_OVERHEAD_BYTES, delivery));
         return true;
     }
 
     /** Runs {@code event} on the loop, in order with the regular messages. */
     synchronized void addEvent(NodeId peer, Runnable event) {
         addMessage(regularMessages, new Message(peer, 0, event));
+    }
+
+    private Collection<Message> selectQueue(Channel channel) {
+        if (channel == Channel.SHARD_REPORT) {
+            return reportMessages;
+        }
+        return channel.isBulk() ? bulkMessages : regularMessages;
     }
 
     private void addMessage(Collection<Message> messages, Message message) {
@@ -64,16 +73,20 @@ final class InputQueue {
         }
     }
 
-    /** Takes all regular messages, and one bulk message. */
+    /** Takes all regular messages, a quantum of reports, and one bulk message. */
     private synchronized List<Message> takeMessages() {
         List<Message> messages = regularMessages;
         regularMessages = new ArrayList<>();
+        for (int sizeBytes = 0; sizeBytes < REPORT_QUANTUM_BYTES && !reportMessages.isEmpty(); ) {
+            sizeBytes += reportMessages.element().sizeBytes();
+            messages.add(reportMessages.remove());
+        }
         if (!bulkMessages.isEmpty()) {
             messages.add(bulkMessages.remove());
         }
         messages.forEach(message -> queuedBytesBySender.merge(message.sender(), -message.sizeBytes(), Integer::sum));
         isDeliveryScheduled = false;
-        if (!bulkMessages.isEmpty()) {
+        if (!bulkMessages.isEmpty() || !reportMessages.isEmpty()) {
             scheduleDelivery();
         }
         return messages;

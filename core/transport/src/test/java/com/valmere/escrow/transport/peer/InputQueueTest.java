@@ -28,6 +28,18 @@ class InputQueueTest {
     }
 
     @Test
+    void raftMessageOvertakesAFloodOfReports() {
+        NodeId hub = NodeId.ofHub(1, 1);
+        List.of("batch 1", "batch 2", "batch 3")
+                .forEach(name -> offerMessage(hub, Channel.SHARD_REPORT, InputQueue.REPORT_QUANTUM_BYTES, name));
+        loopTasks.remove().run();
+        offerMessage(hub, Channel.RAFT, 1, "append");
+        runLoopTasks();
+
+        assertThat(deliveries).containsExactly("batch 1", "append", "batch 2", "batch 3");
+    }
+
+    @Test
     void senderThatFillsItsShareLosesOnlyItsOwnMessages() {
         assertThat(offerMessage(STORE, Channel.SESSION, InputQueue.STORE_CAPACITY_BYTES, "large"))
                 .isTrue();
