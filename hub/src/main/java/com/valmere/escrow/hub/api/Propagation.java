@@ -18,7 +18,11 @@ import java.util.function.Supplier;
 
 /** Waits until the connected stores have applied a change that was made at the hub. */
 final class Propagation {
-    private static final long POLL_INTERVAL_MS = 20;
+    private static final long MIN_POLL_INTERVAL_MS = 20;
+
+    /** A poll visits every session on the ledger's loop, so a long wait polls rarely. */
+    private static final long MAX_POLL_INTERVAL_MS = 1_000;
+
     private static final long DEFAULT_TIMEOUT_MS = 10_000;
     private static final long MAX_TIMEOUT_MS = 20_000;
 
@@ -77,10 +81,19 @@ final class Propagation {
     }
 
     private CompletableFuture<Integer> pollUntilZero(Supplier<CompletableFuture<Integer>> counter, long deadlineMs) {
-        return counter.get()
-                .thenCompose(count -> count == 0 || context.loop().getMonotonicTimeMs() >= deadlineMs
-                        ? CompletableFuture.completedFuture(count)
-                        : Futures.createTimer(context.loop(), POLL_INTERVAL_MS)
-                                .thenCompose(_ -> pollUntilZero(counter, deadlineMs)));
+        return pollUntilZero(counter, deadlineMs, MIN_POLL_INTERVAL_MS);
+    }
+
+    private CompletableFuture<Integer> pollUntilZero(
+            Supplier<CompletableFuture<Integer>> counter, long deadlineMs, long intervalMs) {
+        return counter.get().thenCompose(count -> {
+            long remainingMs = deadlineMs - context.loop().getMonotonicTimeMs();
+            if (count == 0 || remainingMs <= 0) {
+                return CompletableFuture.completedFuture(count);
+            }
+            long nextIntervalMs = Math.min(intervalMs * 3 / 2, MAX_POLL_INTERVAL_MS);
+            return Futures.createTimer(context.loop(), Math.min(intervalMs, remainingMs))
+                    .thenCompose(_ -> pollUntilZero(counter, deadlineMs, nextIntervalMs));
+        });
     }
 }
