@@ -120,6 +120,8 @@ class HubLinkTest {
         store.simulator.runFor(10_000);
         assertThat(store.get("/v1/status").getMode()).isEqualTo("connected");
 
+        assertThat(store.hubs.hedgeCount).isZero();
+
         store.hubs.isQueueing = false;
         assertThat(store.getMergedTotals(milk).spent).isEqualTo(3);
         assertThat(shard.epoch).isOne();

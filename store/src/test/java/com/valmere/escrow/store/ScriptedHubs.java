@@ -27,6 +27,7 @@ final class ScriptedHubs {
     final Map<Long, Long> openingBalances = new HashMap<>();
 
     boolean isArchiving = true;
+    int hedgeCount;
 
     /** Whether reports get only a receipt, as when they wait behind bulk work. */
     boolean isQueueing;
@@ -92,6 +93,7 @@ final class ScriptedHubs {
 
     private void handleReports(NodeContext gateway, NodeId sender, StoreMessage message) {
         for (Report report : message.getReportsList()) {
+            hedgeCount += report.getIsHedge() ? 1 : 0;
             if (!report.getIsPartial()) {
                 lastGateway = gateway;
                 lastReporter = sender;

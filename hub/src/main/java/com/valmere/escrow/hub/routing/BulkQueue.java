@@ -63,14 +63,14 @@ final class BulkQueue {
         return queuedCost;
     }
 
-    /** Queues a command that also merges {@code stagedCost} keys which the ledger already holds. */
+    /** Queues a command that causes {@code extraCost} of work besides its own keys. */
     CompletableFuture<CommandResult> addCommand(
-            LedgerCommand command, int stagedCost, Supplier<MergePriority> priority) {
+            LedgerCommand command, int extraCost, Supplier<MergePriority> priority) {
         int ownCost = CommandCosts.getCost(command);
         if (ownCost > MAX_QUEUED_COST - queuedCost) {
             return CompletableFuture.failedFuture(new OverloadedException("the shard's bulk queue is full"));
         }
-        Entry entry = new Entry(command, ownCost, ownCost + stagedCost, priority, new CompletableFuture<>());
+        Entry entry = new Entry(command, ownCost, ownCost + extraCost, priority, new CompletableFuture<>());
         entries.add(entry);
         queuedCost += ownCost;
         return entry.result();

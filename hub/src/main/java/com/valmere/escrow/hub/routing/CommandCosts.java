@@ -16,7 +16,7 @@ public final class CommandCosts {
     private static final int STORE_ITEM_ROW_COST = 4;
 
     /** A new epoch reviews the watched keys that its store holds. Thousands begin at once after a hub's outage. */
-    private static final int MIN_FENCE_COST = MAX_SMALL_COST + 1;
+    private static final int MIN_FENCE_COST = 100;
 
     /** An audit's or a salvage's data is only stored, but delays the log as much as a report of the same size. */
     private static final int REPORTED_KEY_SIZE_BYTES = 8;

@@ -76,16 +76,16 @@ public final class CommandSubmitter {
 
     /** Fails with {@link UnavailableException} if this node does not lead, or if the bulk queue is full. */
     public CompletableFuture<CommandResult> submit(LedgerCommand command) {
-        return submit(command, 0, () -> MergePriority.NORMAL);
+        return CommandCosts.isBulk(CommandCosts.getCost(command))
+                ? submitBulk(command, 0, () -> MergePriority.NORMAL)
+                : submitToLog(command, BulkQueue.DurationListener.NONE);
     }
 
-    /** Submits a command that also merges {@code stagedCost} keys which the ledger already holds. Its priority may change while it waits. */
-    public CompletableFuture<CommandResult> submit(
-            LedgerCommand command, int stagedCost, Supplier<MergePriority> priority) {
-        if (!CommandCosts.isBulk(CommandCosts.getCost(command) + stagedCost)) {
-            return submitToLog(command, BulkQueue.DurationListener.NONE);
-        }
-        CompletableFuture<CommandResult> result = selectQueue(command).addCommand(command, stagedCost, priority);
+    /** Queues a command that causes {@code extraCost} of work besides its own keys. Its priority may change while it waits. */
+    public CompletableFuture<CommandResult> submitBulk(
+            LedgerCommand command, int extraCost, Supplier<MergePriority> priority) {
+
+        CompletableFuture<CommandResult> result = selectQueue(command).addCommand(command, extraCost, priority);
         result.whenComplete((_, _) -> loop.execute(this::admitBulkCommands));
         admitBulkCommands();
         return result;

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -176,9 +177,9 @@ final class ReportQueue {
                 LedgerCommand.newBuilder().setMergeReport(received.report()).build();
         Futures.runAfter(
                 loop,
-                isBulk || isAwaited(link, received.report())
-                        ? submitter.submit(command, stagedCost + fenceCost, () -> getPriority(link, isShort))
-                        : submitter.submitDeferrable(command),
+                isBulk
+                        ? submitter.submitBulk(command, stagedCost + fenceCost, () -> getPriority(link, isShort))
+                        : submitSmallReport(link, command),
                 result -> {
                     if (result.getStatus() == CommandResult.Status.STATUS_CONFLICT) {
                         LOGGER.warn("Ignored a report of store {}: {}", link.store, result.getDetail());
@@ -192,6 +193,12 @@ final class ReportQueue {
                     metrics.droppedReportCounter.accept(1);
                     releaseSlot.run();
                 });
+    }
+
+    private CompletableFuture<CommandResult> submitSmallReport(StoreLink link, LedgerCommand command) {
+        return isAwaited(link, command.getMergeReport())
+                ? submitter.submit(command)
+                : submitter.submitDeferrable(command);
     }
 
     private MergePriority getPriority(StoreLink link, boolean isShort) {

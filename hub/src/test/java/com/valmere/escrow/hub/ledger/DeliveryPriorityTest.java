@@ -55,6 +55,9 @@ class DeliveryPriorityTest {
     @Test
     void aRecallForAPrefetchIsPushedAndAwaitedButNotUrgent() {
         chain.runUntilConverged();
+        chain.mergeReport(createPrefetch(home));
+        chain.runUntilConverged();
+        chain.ledger.drainUpdatedStores();
         chain.mergeReport(createPrefetch(other));
         Reply reply = chain.createReply(home);
 

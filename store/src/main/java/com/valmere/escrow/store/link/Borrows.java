@@ -163,6 +163,10 @@ public final class Borrows {
                                 > state.getSlices().getExclusive(entry.getLongKey()));
     }
 
+    boolean hasWaitingSale(int shard) {
+        return demandsByShard.get(shard - 1).values().stream().anyMatch(demand -> !demand.needs.isEmpty());
+    }
+
     /** Ignores prefetches. */
     boolean hasBorrowInFlight(int shard) {
         return demandsByShard.get(shard - 1).values().stream()

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Keeps a borrow independent of any one hub. It repeats a late urgent report through the other two gateways in turn, and
@@ -28,15 +29,25 @@ public final class ReportHedger {
 
     private final NodeContext context;
     private final BooleanSupplier isStopped;
+    private final IntPredicate hasWaitingSale;
     private final Gateways gateways;
     private final Consumer<ByteString> relay;
     private final BitSet scheduledShards = new BitSet();
     private long nextConnectTimeMs = Long.MIN_VALUE;
 
-    /** @param relay gets a copy of each hedged message that has an urgent report */
-    public ReportHedger(NodeContext context, BooleanSupplier isStopped, Gateways gateways, Consumer<ByteString> relay) {
+    /**
+     * @param hasWaitingSale whether a sale waits for a borrow from a shard
+     * @param relay gets a copy of each hedged message that has an urgent report
+     */
+    public ReportHedger(
+            NodeContext context,
+            BooleanSupplier isStopped,
+            IntPredicate hasWaitingSale,
+            Gateways gateways,
+            Consumer<ByteString> relay) {
         this.context = context;
         this.isStopped = isStopped;
+        this.hasWaitingSale = hasWaitingSale;
         this.gateways = gateways;
         this.relay = relay;
     }
@@ -50,20 +61,24 @@ public final class ReportHedger {
         }
     }
 
-    /** Hedges {@code report}, if it may delay a borrow, for as long as {@code window} has no answer and a sale may wait. */
-    public void watchReport(Report report, ReportWindow window) {
-        if (mayDelayBorrow(report, window) && !scheduledShards.get(report.getShard())) {
-            scheduledShards.set(report.getShard());
-            checkReports(report.getShard(), window, 0);
+    /** Hedges the reports of {@code window} for as long as they delay a borrow. Call it for each new report and each new borrow. */
+    public void watchReports(int shard, ReportWindow window) {
+        if (!scheduledShards.get(shard)) {
+            scheduledShards.set(shard);
+            checkReports(shard, window, 0);
         }
     }
 
     private void checkReports(int shard, ReportWindow window, int hedgeCount) {
         long nowMs = context.loop().getMonotonicTimeMs();
         List<Report> unanswered = window.listUnansweredReports();
+        // No borrow can be sent while the window is full. Hedging every full window would multiply a slow shard's load.
+        boolean isBorrowBlocked = !window.isOpen() && hasWaitingSale.test(shard);
         Report oldest = unanswered.stream()
-                .filter(report -> mayDelayBorrow(report, window)
-                        && nowMs - report.getSendTimeMs() < context.timeouts().borrowTimeoutMs())
+                .filter(report -> isBorrowBlocked
+                        || (report.getIsUrgent()
+                                && nowMs - report.getSendTimeMs()
+                                        < context.timeouts().borrowTimeoutMs()))
                 .findFirst()
                 .orElse(null);
         if (oldest == null || isStopped.getAsBoolean()) {
@@ -80,11 +95,6 @@ public final class ReportHedger {
             sendCopies(others.get(hedgeCount % others.size()), unanswered);
         }
         context.loop().schedule(HEDGE_DELAY_MS, () -> checkReports(shard, window, hedgeCount + 1));
-    }
-
-    /** No borrow can be sent while routine reports fill the window. */
-    private static boolean mayDelayBorrow(Report report, ReportWindow window) {
-        return report.getIsUrgent() || !window.isOpen();
     }
 
     /** The urgent report starts at the cursor only after the reports before it. */

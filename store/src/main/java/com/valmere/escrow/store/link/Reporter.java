@@ -33,24 +33,6 @@ final class Reporter {
     private static final int MAX_BATCHED_REPORT_SIZE_BYTES = 16 << 10;
     private static final int TICKS_PER_HOME_PROBE = 10;
 
-    private static final class Stream {
-        final int shard;
-        final ReportWindow window;
-        final AwaitedDirectives awaitedDirectives = new AwaitedDirectives();
-        boolean isDue;
-        boolean isBuilding;
-        boolean hasUnreportedRelease;
-        long bulkMarker;
-
-        /** Until this time the shard is not silent, because it has answered through the current gateway. */
-        long silenceDeadlineMs = Long.MIN_VALUE;
-
-        Stream(int shard, Session session) {
-            this.shard = shard;
-            this.window = new ReportWindow(session.getMergedPosition());
-        }
-    }
-
     private final NodeContext context;
     private final StoreState state;
     private final Committer committer;
@@ -61,7 +43,7 @@ final class Reporter {
     private final ReportHedger hedger;
     private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
-    private final List<Stream> streams;
+    private final List<ReportStream> streams;
     private final long initialPosition;
     private boolean isFlushScheduled;
     private long tickCount;
@@ -75,12 +57,13 @@ final class Reporter {
         this.settings = resources.reportSettings();
         this.allowances = resources.allowances();
         this.borrows = new Borrows(context, state, this::requestReport);
-        this.hedger = new ReportHedger(context, committer::isStopped, gateways, resources.relay()::relayReports);
+        this.hedger = new ReportHedger(
+                context, committer::isStopped, borrows::hasWaitingSale, gateways, resources.relay()::relayReports);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
         this.initialPosition = state.getLog().getPosition();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
-                .mapToObj(shard -> new Stream(shard, state.getSession(shard)))
+                .mapToObj(shard -> new ReportStream(shard, state.getSession(shard)))
                 .toList();
     }
 
@@ -99,6 +82,9 @@ final class Reporter {
     /** Sends a report as soon as the window allows. It is partial if the session is partitioned. */
     void requestReport(int shard) {
         streams.get(shard - 1).isDue = true;
+        if (!getWindow(shard).isOpen()) {
+            hedger.watchReports(shard, getWindow(shard));
+        }
         scheduleFlush();
     }
 
@@ -111,7 +97,7 @@ final class Reporter {
         }
     }
 
-    private boolean hasAwaitedDirectives(Stream stream) {
+    private boolean hasAwaitedDirectives(ReportStream stream) {
         Session session = state.getSession(stream.shard);
         return session.isLive() && stream.awaitedDirectives.isReportDue(session.getAppliedDirective());
     }
@@ -119,18 +105,18 @@ final class Reporter {
     /** Sends every shard a report or, where none is possible, a probe. Silent shards get one through another hub too. */
     void sendDueReports() {
         long nowMs = context.loop().getMonotonicTimeMs();
-        for (Stream stream : streams) {
+        for (ReportStream stream : streams) {
             stream.isDue |= state.getSession(stream.shard).isLive();
             checkAnswerDelay(stream);
         }
         flushReports(true);
         long recentTimeMs = nowMs - context.timeouts().reportIntervalMs() / 2;
-        List<Stream> idle = streams.stream()
+        List<ReportStream> idle = streams.stream()
                 .filter(stream -> !stream.window.hasSentSince(recentTimeMs))
                 .filter(stream -> !stream.isBuilding || getBacklog(stream) > settings.maxRegularEventCount())
                 .toList();
         sendProbes(gateways.getGateway(), idle);
-        List<Stream> silent =
+        List<ReportStream> silent =
                 streams.stream().filter(stream -> isSilent(stream.shard)).toList();
         if (!silent.isEmpty()) {
             sendProbes(gateways.selectAlternative(), silent);
@@ -144,7 +130,7 @@ final class Reporter {
     }
 
     Acknowledgement handleReply(NodeId gateway, Reply reply) {
-        Stream stream = streams.get(reply.getShard() - 1);
+        ReportStream stream = streams.get(reply.getShard() - 1);
         checkAnswerDelay(stream);
         boolean wasSilent = isSilent(stream.shard);
         // A new gateway restarts the upload of the history, so the store returns home only after its recovery.
@@ -175,7 +161,7 @@ final class Reporter {
     }
 
     /** A new gateway would restart the upload of a recovering store's history, so only a connected store checks. */
-    private void checkAnswerDelay(Stream stream) {
+    private void checkAnswerDelay(ReportStream stream) {
         if (stream.window.isSilent(context.loop().getMonotonicTimeMs(), SlowGatewayDetector.LATE_ANSWER_MS, 0)
                 && state.getMode() == Mode.CONNECTED) {
             slowGatewayDetector.handleLateAnswer();
@@ -189,7 +175,7 @@ final class Reporter {
             return false;
         }
         long bytesInFlight = 0;
-        for (Stream stream : streams) {
+        for (ReportStream stream : streams) {
             bytesInFlight += stream.window.getBytesInFlight();
         }
         return getWindow(shard).isSilent(nowMs, context.timeouts().getSilenceTimeoutMs(), bytesInFlight);
@@ -209,18 +195,19 @@ final class Reporter {
 
     private void flushReports(boolean isTick) {
         sendSummaries();
-        List<Stream> inline = new ArrayList<>();
-        List<Stream> regular = new ArrayList<>();
-        List<Stream> backlog = new ArrayList<>();
+        List<ReportStream> inline = new ArrayList<>();
+        List<ReportStream> regular = new ArrayList<>();
+        List<ReportStream> backlog = new ArrayList<>();
         boolean isBacklogReady = true;
-        for (Stream stream : streams) {
+        for (ReportStream stream : streams) {
             long eventCount = getBacklog(stream);
             boolean isReady = isReady(stream);
             if (eventCount > settings.maxRegularEventCount()) {
                 isBacklogReady &= isReady;
             }
             if (isReady) {
-                List<Stream> backgroundStreams = eventCount <= settings.maxRegularEventCount() ? regular : backlog;
+                List<ReportStream> backgroundStreams =
+                        eventCount <= settings.maxRegularEventCount() ? regular : backlog;
                 (eventCount <= settings.maxInlineEventCount() ? inline : backgroundStreams).add(stream);
             }
         }
@@ -234,8 +221,8 @@ final class Reporter {
 
     /** Sends a long cut's summaries, and reports of the events between them. */
     private void sendSummaries() {
-        Map<Long, List<Stream>> precedingByEndPosition = new TreeMap<>();
-        for (Stream stream : streams) {
+        Map<Long, List<ReportStream>> precedingByEndPosition = new TreeMap<>();
+        for (ReportStream stream : streams) {
             long position = stream.window.getNextStartPosition();
             long summaryPosition = summarizer.findStartPosition(position);
             if (summaryPosition == BacklogSummarizer.NO_SUMMARY || !isReady(stream)) {
@@ -252,7 +239,7 @@ final class Reporter {
         precedingByEndPosition.forEach((endPosition, preceding) -> buildInBackground(preceding, endPosition));
     }
 
-    private void sendSummary(Stream stream, long startPosition) {
+    private void sendSummary(ReportStream stream, long startPosition) {
         stream.isDue = false;
         Report.Builder header = createEmptyReport(stream).setIsPartial(true);
         sendWhenBuilt(
@@ -262,7 +249,7 @@ final class Reporter {
                         .thenApply(summary -> List.of(header.mergeFrom(summary))));
     }
 
-    private boolean isReady(Stream stream) {
+    private boolean isReady(ReportStream stream) {
         return stream.isDue && !stream.isBuilding && stream.window.isOpen() && getBacklog(stream) >= 0;
     }
 
@@ -274,7 +261,7 @@ final class Reporter {
     private long getReportablePosition() {
         long logPosition = state.getLog().getPosition();
         long position = archivedPosition;
-        for (Stream stream : streams) {
+        for (ReportStream stream : streams) {
             Session session = state.getSession(stream.shard);
             if (!session.isRetired()) {
                 return logPosition;
@@ -286,11 +273,11 @@ final class Reporter {
     }
 
     /** Negative if the shard has merged more than this node has logged, which happens to a deposed leader. */
-    private long getBacklog(Stream stream) {
+    private long getBacklog(ReportStream stream) {
         return getReportablePosition() - stream.window.getNextStartPosition();
     }
 
-    private void buildInline(List<Stream> dueStreams) {
+    private void buildInline(List<ReportStream> dueStreams) {
         if (dueStreams.isEmpty()) {
             return;
         }
@@ -301,7 +288,7 @@ final class Reporter {
         }
     }
 
-    private void buildInBackground(List<Stream> dueStreams, long lastPosition) {
+    private void buildInBackground(List<ReportStream> dueStreams, long lastPosition) {
         if (dueStreams.isEmpty()) {
             return;
         }
@@ -309,7 +296,7 @@ final class Reporter {
         sendWhenBuilt(dueStreams, context.loop().runInBackground(() -> builder.buildReports(lastPosition)));
     }
 
-    private void sendWhenBuilt(List<Stream> dueStreams, CompletableFuture<List<Report.Builder>> builtReports) {
+    private void sendWhenBuilt(List<ReportStream> dueStreams, CompletableFuture<List<Report.Builder>> builtReports) {
         dueStreams.forEach(stream -> stream.isBuilding = true);
         builtReports.whenComplete((reports, failure) -> {
             dueStreams.forEach(stream -> stream.isBuilding = false);
@@ -326,10 +313,10 @@ final class Reporter {
     }
 
     /** Reads the end of the log, the applied directive, the catalog size and the borrows at one moment. */
-    private ReportBuilder createBuilder(List<Stream> dueStreams) {
+    private ReportBuilder createBuilder(List<ReportStream> dueStreams) {
         ReportBuilder builder = new ReportBuilder(context.id().group(), state, settings.maxKeyCount());
         builder.setCompletePosition(getReportablePosition());
-        for (Stream stream : dueStreams) {
+        for (ReportStream stream : dueStreams) {
             Session session = state.getSession(stream.shard);
             Report.Builder report = createEmptyReport(stream)
                     .setIsPartial(!session.isLive())
@@ -350,7 +337,7 @@ final class Reporter {
         return builder;
     }
 
-    private Report.Builder createEmptyReport(Stream stream) {
+    private Report.Builder createEmptyReport(ReportStream stream) {
         Report.Builder report = Report.newBuilder();
         if (state.getDivergence().getLastPosition() > 0) {
             report.setDivergence(state.getDivergence());
@@ -370,7 +357,7 @@ final class Reporter {
     private void sendReports(List<Report.Builder> reports) {
         List<Report.Builder> current = new ArrayList<>();
         for (Report.Builder report : reports) {
-            Stream stream = streams.get(report.getShard() - 1);
+            ReportStream stream = streams.get(report.getShard() - 1);
             // The cursor may have moved while the report was built.
             boolean isCurrent = report.getStartPosition() == stream.window.getNextStartPosition();
             if (isCurrent) {
@@ -384,7 +371,7 @@ final class Reporter {
         sendMessage(gateways.getGateway(), current);
     }
 
-    private void sendProbes(NodeId gateway, List<Stream> targets) {
+    private void sendProbes(NodeId gateway, List<ReportStream> targets) {
         sendMessage(
                 gateway,
                 targets.stream()
@@ -401,7 +388,7 @@ final class Reporter {
             Report report =
                     builder.setSendTimeMs(context.loop().getMonotonicTimeMs()).build();
             getWindow(report.getShard()).trackReport(report);
-            hedger.watchReport(report, getWindow(report.getShard()));
+            hedger.watchReports(report.getShard(), getWindow(report.getShard()));
             message.addReports(report);
             if (report.getSerializedSize() > MAX_BATCHED_REPORT_SIZE_BYTES) {
                 context.network().send(gateway, Channel.SESSION, message.build().toByteString());

@@ -116,6 +116,12 @@ final class EmulatedSession {
         catalogSize = value;
     }
 
+    boolean hasWaitingSale() {
+        return !openBorrowByKey.isEmpty()
+                && openBorrowByKey.values().stream()
+                        .anyMatch(borrow -> !borrow.request().getIsPrefetch());
+    }
+
     void markReleased() {
         hasUnreportedRelease = true;
     }
@@ -155,8 +161,7 @@ final class EmulatedSession {
         if (isLive() && !isDue) {
             report.setIsPartial(false)
                     .setIsUrgent((hasUnreportedRelease && awaitedDirectives.isReportDue(appliedDirective))
-                            || openBorrowByKey.values().stream()
-                                    .anyMatch(borrow -> !borrow.request().getIsPrefetch()))
+                            || hasWaitingSale())
                     .addAllBorrows(unsentBorrows);
             hasUnreportedRelease = false;
             awaitedDirectives.markReported(appliedDirective);

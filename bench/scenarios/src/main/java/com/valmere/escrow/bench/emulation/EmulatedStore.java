@@ -61,7 +61,8 @@ public final class EmulatedStore {
         this.lastSaleTimeMs = context.loop().getMonotonicTimeMs();
         this.dueSaleCount = context.random().nextDouble();
         this.gateways = new Gateways(context, Regions.getDefaultRegion(store));
-        this.hedger = new ReportHedger(context, () -> isCut, gateways, _ -> {});
+        this.hedger = new ReportHedger(
+                context, () -> isCut, shard -> sessions.get(shard - 1).hasWaitingSale(), gateways, _ -> {});
         context.network().subscribe(Channel.SESSION, (_, payload) -> handleMessage(payload));
         context.network().subscribe(Channel.SESSION_BULK, (_, payload) -> handleMessage(payload));
         context.network().addDisconnectListener(gateways::handleDisconnect);
@@ -193,8 +194,11 @@ public final class EmulatedStore {
                                 subscription == null ? Long.MAX_VALUE : subscription.getLedgerIndex(session.getShard()))
                         .build();
                 session.getWindow().trackReport(report);
-                hedger.watchReport(report, session.getWindow());
+
                 message.addReports(report);
+            }
+            if (builder == null ? session.hasWaitingSale() : builder.getIsUrgent()) {
+                hedger.watchReports(session.getShard(), session.getWindow());
             }
         }
         if (message.getReportsCount() > 0) {
