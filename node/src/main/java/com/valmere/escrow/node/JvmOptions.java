@@ -89,9 +89,8 @@ public final class JvmOptions {
             "-XX:ParallelGCThreads=4",
             "-Xms192m",
             "-XX:MaxRAMPercentage=50",
-            // A pause copies the survivors, which during a snapshot are the whole young generation, and may be the
-            // first to
-            // touch the memory that it copies them to. journal/hub-pauses.md has the measurements.
+            // A pause copies the survivors, which during a snapshot are the whole young generation, and may be
+            // the first to touch the memory that it copies them to. journal/hub-pauses.md has the measurements.
             "-Xmn128m",
             // What outlives one collection is ledger pages and history, which are not worth copying again.
             "-XX:MaxTenuringThreshold=1",

@@ -6,7 +6,7 @@ package com.valmere.escrow.hub.routing;
  */
 final class AdmissionWindow {
     private static final long BASE_APPLY_TIME_MS = 15;
-
+    private static final long MAX_APPLY_TIME_MS = 80;
 
     /** Leaves the event loop a quarter of its time for other work. */
     private static final double MAX_LOOP_SHARE = 0.75;
@@ -43,7 +43,7 @@ final class AdmissionWindow {
         recentCost = weight * recentCost + cost;
         recentApplyTimeMs = weight * recentApplyTimeMs + (double) applyTimeMs;
         // The second term keeps the event loop half busy when the network or a disk delays the commits.
-        double targetApplyTimeMs = BASE_APPLY_TIME_MS + (double) commitTimeMs / 2;
+        double targetApplyTimeMs = Math.min(MAX_APPLY_TIME_MS, BASE_APPLY_TIME_MS + (double) commitTimeMs / 2);
         costLimit = (int) Math.clamp(targetApplyTimeMs * recentCost / recentApplyTimeMs, 1, maxCost);
     }
 }

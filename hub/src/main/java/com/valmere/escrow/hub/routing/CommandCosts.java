@@ -18,6 +18,9 @@ public final class CommandCosts {
     /** A new epoch reviews the watched keys that its store holds. Thousands begin at once after a hub's outage. */
     private static final int MIN_FENCE_COST = 100;
 
+    /** The restart of a session visits every key, so it is always bulk work. */
+    private static final int RESTART_COST = MAX_SMALL_COST + 1;
+
     /** An audit's or a salvage's data is only stored, but delays the log as much as a report of the same size. */
     private static final int REPORTED_KEY_SIZE_BYTES = 8;
 
@@ -40,9 +43,9 @@ public final class CommandCosts {
             case IMPORT_ACCOUNTS -> command.getImportAccounts().getKeysCount();
             case IMPORT_DEMAND -> command.getImportDemand().getStoresCount() * STORE_ITEM_ROW_COST;
             case IMPORT_STOCK -> command.getImportStock().getStoresCount() * STORE_ITEM_ROW_COST;
-            case FENCE_STORE -> MIN_FENCE_COST;
+            case FENCE_STORE -> RESTART_COST;
             case REBUILD_STORE ->
-                MIN_FENCE_COST + getCost(command.getRebuildStore().getFinalReport());
+                RESTART_COST + getCost(command.getRebuildStore().getFinalReport());
             case ADD_CHECKPOINT_PART, BOOK_GAPS, APPEND_MERGE_RECORDS ->
                 1 + command.getSerializedSize() / REPORTED_KEY_SIZE_BYTES;
             default -> 1;

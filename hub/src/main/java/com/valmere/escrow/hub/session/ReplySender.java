@@ -68,6 +68,9 @@ final class ReplySender {
     void answerReport(StoreLink link, ReceivedReport received) {
         SessionView session = updateWindow(link);
         boolean isCurrentRoute = received.route().equals(link.getRoute());
+        if (isCurrentRoute) {
+            rewindIfOverdue(link, context.loop().getMonotonicTimeMs());
+        }
         boolean carriesDirectives = isCurrentRoute && maySendNow(link);
         Reply.Builder reply = createReply(link, carriesDirectives ? getSendableBytes(link, session) : 0);
         if (isBulk(link, reply)) {
@@ -112,8 +115,20 @@ final class ReplySender {
         unappliedSizeBytes = new AtomicLong();
     }
 
+    /** Unless a sale waits, the next answer resends instead: at an overloaded leader, all stores are overdue at once. */
     void resendIfOverdue(StoreLink link, long nowMs) {
         boolean isInTransit = link.window.isOldestBatchInTransit();
+        if (link.isBorrowing(nowMs) && rewindIfOverdue(link, nowMs)) {
+            pushUpdate(link);
+        } else if (isInTransit
+                && nowMs - link.window.getMarkerSendTimeMs()
+                        >= context.timeouts().reportIntervalMs()) {
+            // If the batch was lost, only the marker of a later reply can reveal that.
+            sendBulkReply(link, requireNonNull(link.getRoute()), createReply(link, 0));
+        }
+    }
+
+    private boolean rewindIfOverdue(StoreLink link, long nowMs) {
         boolean isSmallFlight =
                 !link.window.isNewestBatchInTransit() && link.window.getUnappliedSizeBytes() <= SMALL_FLIGHT_SIZE_BYTES;
         long timeoutMs = isSmallFlight || link.window.hasReturnedMarker()
@@ -123,17 +138,13 @@ final class ReplySender {
             // The acknowledgement waits for the store's next report.
             timeoutMs += context.timeouts().reportIntervalMs();
         }
-        if (link.window.getAcknowledgementWaitMs(nowMs) >= timeoutMs) {
-            metrics.resendCounter.accept(1);
-            segments.forgetGateway(requireNonNull(link.getRoute()).gateway());
-            link.window.rewind(nowMs);
-            pushUpdate(link);
-        } else if (isInTransit
-                && nowMs - link.window.getMarkerSendTimeMs()
-                        >= context.timeouts().reportIntervalMs()) {
-            // If the batch was lost, only the marker of a later reply can reveal that.
-            sendBulkReply(link, requireNonNull(link.getRoute()), createReply(link, 0));
+        if (link.window.getAcknowledgementWaitMs(nowMs) < timeoutMs) {
+            return false;
         }
+        metrics.resendCounter.accept(1);
+        segments.forgetGateway(requireNonNull(link.getRoute()).gateway());
+        link.window.rewind(nowMs);
+        return true;
     }
 
     private boolean maySendNow(StoreLink link) {

@@ -21,6 +21,8 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 
 /**
  * The shard leader's end of every store's session. It keeps only soft state, which it discards whenever leadership
@@ -29,6 +31,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
  */
 public final class SessionService {
     private static final long SWEEP_INTERVAL_MS = 200;
+
+    /** A larger chain takes several sweeps, which only delays its timeouts. */
+    private static final int MAX_STORES_PER_SWEEP = 4_096;
 
     /** A sweep that is this late means that the leader itself was stalled, and may not have read the reports yet. */
     private static final long MAX_SWEEP_GAP_MS = 1_500;
@@ -43,6 +48,7 @@ public final class SessionService {
     private final DirectiveRelay relay;
     private final PushPacer pushPacer;
     private final Int2ObjectOpenHashMap<StoreLink> links = new Int2ObjectOpenHashMap<>();
+    private IntIterator unsweptStores = IntIterators.EMPTY_ITERATOR;
     private long lastSweepAtMs;
     private boolean hasSubmittedTick;
 
@@ -84,6 +90,7 @@ public final class SessionService {
 
     private void discardSoftState() {
         links.clear();
+        unsweptStores = IntIterators.EMPTY_ITERATOR;
         replySender.discardLinks();
     }
 
@@ -176,13 +183,18 @@ public final class SessionService {
         if (!replica.isLeader()) {
             return;
         }
-        for (int store : ledger.getStores()) {
+        if (wasStalled) {
+            links.values().forEach(link -> SessionTimers.grantGracePeriod(link, nowMs));
+        }
+        if (!unsweptStores.hasNext()) {
+            unsweptStores = IntIterators.wrap(ledger.getStores());
+        }
+        for (int count = 0; count < MAX_STORES_PER_SWEEP && unsweptStores.hasNext(); count++) {
+            int store = unsweptStores.nextInt();
             StoreLink link = getLink(store);
             SessionView session = requireNonNull(ledger.getSession(store));
             link.window.update(session, nowMs);
-            if (wasStalled) {
-                SessionTimers.grantGracePeriod(link, nowMs);
-            }
+
             timers.checkSession(link, session, nowMs);
             replySender.resendIfOverdue(link, nowMs);
         }

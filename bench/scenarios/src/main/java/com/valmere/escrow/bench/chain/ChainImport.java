@@ -1,6 +1,5 @@
 package com.valmere.escrow.bench.chain;
 
-import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.traffic.BasketModel;
 import com.valmere.escrow.traffic.Members;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
@@ -84,7 +84,10 @@ public final class ChainImport {
                             .map(line -> new StockRow(
                                     store, products.get((int) line.itemKey()).sku(), line.quantity())))
                     .toList();
-            importRows(hub, "stock", rows.size(), rows::get);
+            // A repeated row changes nothing.
+            while (!importRows(hub, "stock", rows.size(), rows::get)) {
+                hub.waitForMode(group, "connected");
+            }
         }
         hub.waitForReallocation();
     }
@@ -109,7 +112,9 @@ public final class ChainImport {
                         scale * (double) units.get(products[row])));
     }
 
-    private static void importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
+    /** Returns false if the hub skipped the rows of a store that is not connected. */
+    private static boolean importRows(HubApi hub, String subject, int rowCount, IntFunction<Object> rowFactory) {
+        AtomicBoolean isComplete = new AtomicBoolean(true);
         hub.runAll(Math.ceilDiv(rowCount, BATCH_ROW_COUNT), CONCURRENT_BATCH_COUNT, batch -> {
             int firstRow = batch * BATCH_ROW_COUNT;
             List<Object> rows = IntStream.range(firstRow, Math.min(rowCount, firstRow + BATCH_ROW_COUNT))
@@ -118,10 +123,10 @@ public final class ChainImport {
             return hub.send(Call.ofJson("POST", "/v1/imports/" + subject, Map.of("rows", rows)))
                     .thenAccept(result -> {
                         if (!result.path("skipped_stores").isEmpty()) {
-                            throw new CommandException("the import skipped stores that are not connected: "
-                                    + result.get("skipped_stores"));
+                            isComplete.set(false);
                         }
                     });
         });
+        return isComplete.get();
     }
 }

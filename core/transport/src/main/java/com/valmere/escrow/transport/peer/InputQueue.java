@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The received messages that wait for a node's event loop. Regular messages overtake bulk ones, and each sender has a
@@ -21,19 +23,24 @@ final class InputQueue {
     /** Bounds the number of a sender's small messages too. */
     private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
 
-    /** A few milliseconds of work, for which a Raft message or a timer may wait. */
-    static final int REPORT_QUANTUM_BYTES = 32 << 10;
+    /**
+     * How long reports may delay Raft's messages. With much less, a loop that applies bulk work would fall behind with its
+     * reports, and their leases would lapse.
+     */
+    static final long REPORT_QUANTUM_MS = 150;
 
     private record Message(NodeId sender, int sizeBytes, Runnable delivery) {}
 
     private final Executor loop;
+    private final LongSupplier clockMs;
     private final Map<NodeId, Integer> queuedBytesBySender = new HashMap<>();
     private final ArrayDeque<Message> bulkMessages = new ArrayDeque<>();
     private final ArrayDeque<Message> reportMessages = new ArrayDeque<>();
     private List<Message> regularMessages = new ArrayList<>();
     private boolean isDeliveryScheduled;
 
-    InputQueue(Executor loop) {
+    InputQueue(Executor loop, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.loop = loop;
     }
 
@@ -68,27 +75,49 @@ final class InputQueue {
     private void scheduleDelivery() {
         if (!isDeliveryScheduled) {
             isDeliveryScheduled = true;
-            loop.execute(
-                    () -> takeMessages().forEach(message -> message.delivery().run()));
+            loop.execute(this::deliverMessages);
         }
     }
 
-    /** Takes all regular messages, a quantum of reports, and one bulk message. */
+    private void deliverMessages() {
+        takeMessages().forEach(message -> message.delivery().run());
+        long deadlineMs = clockMs.getAsLong() + REPORT_QUANTUM_MS;
+        for (Message report = takeReport();
+                report != null;
+                report = clockMs.getAsLong() < deadlineMs ? takeReport() : null) {
+            report.delivery().run();
+        }
+        finishDelivery();
+    }
+
+    /** Takes all regular messages, and one bulk message. */
     private synchronized List<Message> takeMessages() {
         List<Message> messages = regularMessages;
         regularMessages = new ArrayList<>();
-        for (int sizeBytes = 0; sizeBytes < REPORT_QUANTUM_BYTES && !reportMessages.isEmpty(); ) {
-            sizeBytes += reportMessages.element().sizeBytes();
-            messages.add(reportMessages.remove());
-        }
+
         if (!bulkMessages.isEmpty()) {
             messages.add(bulkMessages.remove());
         }
-        messages.forEach(message -> queuedBytesBySender.merge(message.sender(), -message.sizeBytes(), Integer::sum));
+        messages.forEach(this::releaseCapacity);
+        return messages;
+    }
+
+    private synchronized @Nullable Message takeReport() {
+        Message report = reportMessages.poll();
+        if (report != null) {
+            releaseCapacity(report);
+        }
+        return report;
+    }
+
+    private void releaseCapacity(Message message) {
+        queuedBytesBySender.merge(message.sender(), -message.sizeBytes(), Integer::sum);
+    }
+
+    private synchronized void finishDelivery() {
         isDeliveryScheduled = false;
-        if (!bulkMessages.isEmpty() || !reportMessages.isEmpty()) {
+        if (!regularMessages.isEmpty() || !reportMessages.isEmpty() || !bulkMessages.isEmpty()) {
             scheduleDelivery();
         }
-        return messages;
     }
 }

@@ -26,7 +26,7 @@ public final class NetworkBridge implements Network {
         this.network = network;
         this.networkLoop = networkLoop;
         this.nodeLoop = nodeLoop;
-        this.input = new InputQueue(nodeLoop);
+        this.input = new InputQueue(nodeLoop, nodeLoop::getMonotonicTimeMs);
     }
 
     @Override

@@ -13,8 +13,12 @@ class InputQueueTest {
     private static final NodeId STORE = NodeId.ofStore(1, 1);
 
     private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
-    private final InputQueue queue = new InputQueue(loopTasks::add);
+
     private final List<String> deliveries = new ArrayList<>();
+
+    /** Each delivery takes half a quantum. */
+    private final InputQueue queue =
+            new InputQueue(loopTasks::add, () -> deliveries.size() * InputQueue.REPORT_QUANTUM_MS / 2);
 
     @Test
     void regularMessagesOvertakeWaitingBulkMessages() {
@@ -30,13 +34,12 @@ class InputQueueTest {
     @Test
     void raftMessageOvertakesAFloodOfReports() {
         NodeId hub = NodeId.ofHub(1, 1);
-        List.of("batch 1", "batch 2", "batch 3")
-                .forEach(name -> offerMessage(hub, Channel.SHARD_REPORT, InputQueue.REPORT_QUANTUM_BYTES, name));
+        List.of("batch 1", "batch 2", "batch 3").forEach(name -> offerMessage(hub, Channel.SHARD_REPORT, 1, name));
         loopTasks.remove().run();
         offerMessage(hub, Channel.RAFT, 1, "append");
         runLoopTasks();
 
-        assertThat(deliveries).containsExactly("batch 1", "append", "batch 2", "batch 3");
+        assertThat(deliveries).containsExactly("batch 1", "batch 2", "append", "batch 3");
     }
 
     @Test
