@@ -53,5 +53,14 @@ The disaster runs gained forked archives, shards from different backups, and pro
 | A repeated salvage repaired a fork before it read the store's log, and assumed the wrong branch. The log then equalled the history, so the page with the proof was skipped. | No page of a range with assumptions is skipped. |
 | The merged branch's log was destroyed, and all hubs had a later branch after the conflicting positions. No page covered that part, so it stayed out of the balances. | After an assumption, operations that were recorded after the range's end count as unmerged. |
 | Two rollbacks left three branches in one block, and no hub had exactly the merged one. | The estimate takes operations, not a hub: one is rolled back if another branch has a later one at the same or a lower position. |
+| A shard had merged a lost sale where the history had only refusals. That was no gap, so the audit failed for ever. | A log that continues the history with another event at the range's end makes it one. |
 
-The last two each took about 650 seeds, and both were estimates without the merged branch's log. More such cases are likely.
+## Open defects
+
+About 1 in 400 disaster seeds still fails.
+
+| Defect | Seeds |
+|---|---|
+| The merged branch's log is destroyed, and every hub has an *earlier* branch's operation after the conflicting positions. It is presumed merged, so it is in the history but not in the balances. A fix must apply the repair's rule for rolled-back operations to the common ones too. | 1 |
+| A balance differed from its history by 2. Not diagnosed. | 1 |
+| An acknowledged gift-card issue on a surviving disk did not reach the history. Both stores had been rolled back. An unverified guess is that the backup has the request's pending event but not its outcome, and that the model takes that for an acceptance. | 2 |

@@ -204,6 +204,7 @@ final class MergeExceptions {
     }
 
     private void addAssumed(MergedOperations operations) {
+        hasUncommittedChanges |= operations.getPositionsCount() == 0;
         for (int index = 0; index < operations.getPositionsCount(); index++) {
             long position = operations.getPositions(index);
             boolean isDisproven = index < operations.getTillsCount()

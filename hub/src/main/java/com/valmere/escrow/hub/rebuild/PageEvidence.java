@@ -39,7 +39,13 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
         }
         long startPosition = Math.max(afterPosition, findUncertainStart(history));
         if (startPosition >= getLastPosition()) {
-            return Optional.empty();
+            // The history is this log, and the shard's last event is not. A record without entries lets that gap be
+            // booked.
+            return continuesHistory() && findLastStamp().isPresent() && getLastPosition() == range.getLastPosition()
+                    ? Optional.of(MergeRecord.newBuilder()
+                            .setAssumed(MergedOperations.getDefaultInstance())
+                            .build())
+                    : Optional.empty();
         }
         // Where both have an operation at one position, the history's replaces the log's.
         long branchStart = history.findLaterBranchStart(range, startPosition);

@@ -266,6 +266,26 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
+    void lostSaleAtThePositionOfAnArchivedRefusalIsBookedAsAGap() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        restoreBackups(STORE_NODES, backups);
+        archiveFilter.heal();
+        recordRefusal();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        reportFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvageStore();
+        runAudit("?book_gaps=1");
+
+        assertBalances(1);
+    }
+
+    @Test
     void mergedBranchsLogCorrectsTheAssumptionThatAnEarlierBranchFillsItsGap() throws IOException {
         SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
         List<StoppedLog> earlierLogs = recordAbandonedBranch(() -> sellItems(1, 1));
