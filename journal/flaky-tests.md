@@ -40,3 +40,13 @@ shard had merged, so the store could be stopped before it uploaded the last rele
 - Stalls of 1.4 to 2 s can lapse a lease of 3 s, most easily behind `OperationModesTest`'s round trip of 800 ms. The store is
   then rightly partitioned, and a test that asserts its mode fails. The tests keep the default lease.
 - At 20 s for each JVM's start, the outage in one `DiskFaultTest` outlasts its till's 60 s. The limit stays.
+
+## Two cores, after slices followed the goods
+
+One run of `bin/mvn verify` under `nice -n -15 taskset`, on two cores of a busy machine, had four failures in the system tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `OperationModesTest` | It read `slice` when one shard was partitioned, and sold one unit more after the item's shard was too, 0.5 s later. The standby part then covered the sale. | It sells one more than `slice_if_cut`, and then asserts that `slice` equals that. |
+| `ArchiveTest` | It parsed every file of the archive as blocks. A shared chain that has run long enough also has a checkpoint. | It skips that file. |
+| `DiskFaultTest`, `TillIntegrationTest` | Store nodes took about 30 s to start, and a borrow probably timed out. The suspect is the `nice`: a store's JVM sets absolute priorities, so its threads ran far below the hubs' and the tests'. | None |

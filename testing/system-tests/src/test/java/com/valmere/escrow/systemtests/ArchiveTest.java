@@ -43,7 +43,8 @@ class ArchiveTest {
         Path archive = getDataDirectory(chain, node.getFirst()).resolve("archive");
         chain.getCluster().stopNodes(node);
         try (Stream<Path> files = Files.walk(archive)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+            for (Path file : files.filter(path -> path.toString().matches(".*[.](block|journal)"))
+                    .toList()) {
                 doubleQuantities(file, till.getName());
             }
         }

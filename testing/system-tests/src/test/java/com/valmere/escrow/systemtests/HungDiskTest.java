@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.CommandResult;
+import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.NodeFaults;
 import com.valmere.escrow.systemtests.harness.Receipt;
@@ -36,6 +37,7 @@ class HungDiskTest {
     private Path directory;
 
     @Test
+    @DedicatedChain
     void nodesWithAHungDiskAreNotReadyAndSalesReachTheOtherHubs(TestChain chain) throws IOException {
         NodeFaults faults = new NodeFaults(chain);
         Path flagFile = directory.resolve("hung");

@@ -217,11 +217,17 @@ class OperationModesTest {
         return chain.getHubs().api().getJson("/v1/summary").path("grant_count").asLong();
     }
 
+    /** The item's shard may be partitioned a moment after the store's first one, and its slice then grows. */
     private void assertSliceBoundsDebits() {
-        Map<String, ?> excess = Map.of("lines", createLines(till.getSlice(sku) + 1));
+        long sliceIfCut = till.getApi()
+                .getJson("/v1/items/" + sku)
+                .required("slice_if_cut")
+                .asLong();
+        Map<String, ?> excess = Map.of("lines", createLines(sliceIfCut + 1));
         assertThat(till.postOperation("/v1/sales", excess).getProblemCode()).isEqualTo("insufficient_stock");
         assertThat(till.postOperation("/v1/write-offs", excess).getProblemCode())
                 .isEqualTo("insufficient_stock");
+        assertThat(till.getSlice(sku)).isEqualTo(sliceIfCut);
     }
 
     private void assertAllowanceBoundsRedemptions(String roamingAccount) {
