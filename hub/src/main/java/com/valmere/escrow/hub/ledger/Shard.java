@@ -278,7 +278,7 @@ final class Shard {
             refills.balanceSlices().trimStandby(escrow);
         }
         boolean hasExcessStandby = escrow instanceof Item item
-                ? rebalancer.trimStandby(item)
+                ? rebalancer.reviewStandby(item)
                 : refills.balanceSlices().hasUnreachableExcess(escrow);
         boolean mustStayWatched =
                 isAwaited(key) || hasExcessStandby || escrow.isOvercommitted() || denials.hasMarkers(key);

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LedgerSummary;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.Keys;
 import java.io.IOException;
@@ -96,6 +97,27 @@ class GroupPassTest {
                 .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
     }
 
+    @Test
+    void salesOfAnItemThatSellsOutLeaveTheTrimOfItsMarginsToAPass() {
+        for (ModelStore store : chain.stores.subList(0, STORE_COUNT * 3 / 4)) {
+            assertThat(store.spend(key, store.getExclusive(key))).isTrue();
+            chain.exchangeMessages(store);
+        }
+        chain.applyTick();
+        long recallCount = getSummary().getRecallCount();
+
+        for (ModelStore store : chain.stores.subList(STORE_COUNT * 3 / 4, STORE_COUNT)) {
+            assertThat(store.spend(key, store.getExclusive(key))).isTrue();
+            chain.exchangeMessages(store);
+        }
+        assertThat(getSummary().getRecallCount()).isEqualTo(recallCount);
+
+        chain.runUntilConverged();
+        assertThat(chain.getItem(key).getHeld())
+                .isLessThanOrEqualTo(2 * chain.getItem(key).getBalance());
+        assertThat(chain.ledger.needsTick()).isFalse();
+    }
+
     private void applyDirectives() {
         for (ModelStore store : chain.stores) {
             while (chain.createReply(store).getDirectivesCount() > 0) {
@@ -105,11 +127,14 @@ class GroupPassTest {
     }
 
     private long getVisitCount() {
+        return getSummary().getVisitedStoreCount();
+    }
+
+    private LedgerSummary getSummary() {
         return chain.ledger
                 .query(LedgerQuery.newBuilder()
                         .setGetSummary(Tick.getDefaultInstance())
                         .build())
-                .getSummary()
-                .getVisitedStoreCount();
+                .getSummary();
     }
 }

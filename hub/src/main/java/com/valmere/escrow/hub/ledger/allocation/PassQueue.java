@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
  */
 final class PassQueue {
     static final long ALL_GROUPS = -1;
+    static final long FIRST_GROUP = 1;
 
     /** 6 to 12 stores on average, whose cells are adjacent in memory. */
     private static final int MIN_SLOTS_PER_GROUP = 16;

@@ -31,6 +31,9 @@ public final class Rebalancer {
     private static final int RESTOCK_VISITS_PER_TICK = 60_000;
     private static final int IMPORT_PAUSE_TICK_COUNT = 20;
 
+    /** A trim looks up each store's recalls in flight, and sorts the stores. */
+    private static final int VISITS_PER_TRIMMED_STORE = 3;
+
     private final EscrowTable table;
     private final Sessions sessions;
     private final Grants grants;
@@ -150,9 +153,10 @@ public final class Rebalancer {
         }
         restockedItems.clear(item.getIndex());
         lentItems.clear(item.getIndex());
-        if (trimStandby(item)) {
-            remainingVisitCount -= item.getCellCount();
-            watchedKeys.markForReview(item);
+        if (hasExcessStandby(item)) {
+            trimStandby(item);
+            remainingVisitCount -= VISITS_PER_TRIMMED_STORE * item.getCellCount();
+            watchedKeys.watchKey(item);
         }
     }
 
@@ -189,9 +193,11 @@ public final class Rebalancer {
         if (groupMask == PassQueue.ALL_GROUPS) {
             return false;
         }
+        int visitCountAfterFullPass = remainingVisitCount - item.getCellCount();
         for (long remainingMask = groupMask; remainingMask != 0; remainingMask &= remainingMask - 1) {
             int group = Long.numberOfTrailingZeros(remainingMask);
-            SlicePlan plan = findGroupPlan(item, group);
+            // Many groups that widen would otherwise plan the same stores again and again.
+            SlicePlan plan = remainingVisitCount < visitCountAfterFullPass ? null : findGroupPlan(item, group);
             if (plan == null) {
                 return false;
             }
@@ -228,21 +234,30 @@ public final class Rebalancer {
     }
 
     /**
-     * Recalls standby units that exceed the oversell limit, or that the balance no longer justifies.
+     * Trims standby units above the oversell limit at once, and leaves those that only the balance no longer justifies to a
+     * pass. A trim visits all stores, and every sale of an item that is selling out would need one.
      *
      * @return whether any exceed those bounds, so that the item must stay watched for stores that reconnect
      */
-    public boolean trimStandby(Item item) {
+    public boolean reviewStandby(Item item) {
         if (!hasExcessStandby(item)) {
             return false;
         }
+        if (grants.getHeadroom(item) < 0) {
+            trimStandby(item);
+        } else {
+            queue.addRequest(item, PassQueue.FIRST_GROUP, clock.getLedgerIndex());
+        }
+        return true;
+    }
+
+    private void trimStandby(Item item) {
         Supply supply = grants.getSupply(item);
         long excess = Math.max(
                 -grants.getHeadroom(item),
                 item.getTotalHeld() - supply.partitionedHeld() - SlicePlan.getMaxLiveHeld(item));
         recalls.recallStandby(
                 item, supply.liveHolders(), excess - recalls.getExpectedRelease(item, supply.liveHolders()));
-        return true;
     }
 
     private boolean hasExcessStandby(Item item) {

@@ -52,9 +52,14 @@ public final class WatchedKeys {
 
     /** Watches the key, and has the current command review it. */
     public void markForReview(Escrow escrow) {
+        watchKey(escrow);
+        touchedKeys.add(escrow.getKey());
+    }
+
+    /** Has later commands review the key. */
+    void watchKey(Escrow escrow) {
         escrow.setFlag(Escrow.Flag.WATCHED, true);
         getSetOf(escrow.getKey()).add(escrow.getKey());
-        touchedKeys.add(escrow.getKey());
     }
 
     /** Call after changing a key's balance or slices. */
