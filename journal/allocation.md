@@ -114,3 +114,27 @@ when half of the stores are cut: they hold more than the limit, so connected sto
 A plan needs all of an item's stores, so it cannot follow every sale. Items queue, and a tick visits 30,000 stores. In `StormMergeTest`
 with 1,800 stores, a sweep of 8.1 million records took 4.2 to 5.3 s of CPU. A third of that was a look for recalls in flight at every store.
 Looking only at stores above their plan, and reading each cell once, made it 1.7 to 2.2 s, or 7 ms a tick.
+
+### Passes that follow the sales
+
+At peak the passes always used their whole budget, for 125 visits a directive. The test after a sale compared the store with the largest
+plan that it could have, so nearly every sale of a slow seller asked for a pass over all its stores, and a low store waited half a minute.
+
+The rows replay 75 s of one shard's recorded sales at 1,800 stores, with stores that obey their directives. Times are CPU time on a busy machine, one run each.
+
+| Design | ms a second | Visits a second | Recalls a second | At a hundredth of the rate, ms |
+|---|---|---|---|---|
+| Every pass visits all stores | 91 | The budget | 2,078 | 7 |
+| The item keeps the levels of its last full pass, and a low store is served by its group of 24 to 48 (0e285c25) | 81 | 270,000 | 4,115 | |
+| **Groups of 6 to 12 that double as needed; a release goes to the groups that wait for it** | 48 | 98,000 | 4,130 | 1 |
+
+The first design served only half of the low stores. The second was a wrong guess: after a full pass had recalled units, the next pass had to be full
+too, or the donor's group would have taken them back. At peak that pass found new low stores, and so on for ever. What remains is about 5 µs a directive, of
+which a third creates the directive, and most of the rest waits for the cells and the sessions.
+
+Groups cost little quality. With 200 simulated stores and generated baskets, the cut's refusals were identical, and borrows went from 0.19% to 0.20% with
+exact records and from 0.70% to 0.74% with wrong ones. That includes the later delay of routine directives. An item with at most 48 stores is never
+divided. Nor is one that few stores have sold but all hold a share of, so its pass still visits every store.
+
+When many items sold out at once, each borrow and release also trimmed the item's margins, which visits and sorts all its stores outside any
+budget. That took 77% of a shard's event loop. The trim is now part of a pass. The replay has no borrows and did not reproduce that overload, so the gain is unmeasured.

@@ -80,8 +80,51 @@ synthetic backlogs with 6.7 million entries. The machine was saturated, so these
 
 The kernel's roofline is 60 to 70 ns, so this is five times above it. The profile has the rest: 27% waits for memory in the batched loads, 22% applies
 sums through paged copy-on-write rows, 11% recalls spent points from home stores, 10% decodes (twice, because a report is validated first), and 7% repeats
-the lookup. Rows inline in the hash table would save one of an account's two cache misses. They are not built, because a row's index is a gift card's public id and
-the cursor of the lists, and would need a second table.
+the lookup.
 
 A backlog is now split by key, in fragments that move no cursor until the last. Two nodes may split one range differently, so fragments carry a checksum
 of their set. Raising the limit of a report in proportion to 1/shards would have been ten lines, but a flapping slow link might then never complete one.
+
+The gain, as the mean of six generated backlogs of 720,000 sales:
+
+| Shards | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Entries when split by time | 1,356,000 | 313,000 | 201,000 | 167,000 |
+| Entries when split by key | 167,000 | 167,000 | 167,000 | 167,000 |
+| Parts for each shard, which wait for each other: by time, by key | 43, 6 | 5, 3 | 2, 2 | 1, 1 |
+
+## The kernel on recorded commands
+
+`StormMergeTest` has no scarce items and no borrows. So one shard's commands of a real `bench hub --stores 1800 --shards 1 --load-divisor 8` were
+recorded, and replayed into several builds at once, in lockstep, so that all had the same neighbours on a busy machine. Each replay ended with the same
+balances, grants and recalls. Figures are CPU time in ns an entry; the two halves of the table are different recordings.
+
+| Build | A backlog's entry | A small report's entry |
+|---|---|---|
+| Before | 516 | 1,347 |
+| A row's view keeps its page and the store's cell | 459 | 1,011 |
+| **And batches keep their rows, claims need no third decoding, and a few partitioned stores rule out a deficit** | 402 | 1,099 |
+| That, with pages of 8,192 rows instead of 512 | 402 | 1,044 |
+| That, with batches of 256 keys instead of 64 | 420 | 1,114 |
+| *Second recording:* the chosen build | 448 to 452 | 1,145 to 1,195 |
+| With accounts' rows inline in their hash table (861ee50d) | 555; 549 with large pages | 1,170 |
+| With prefetch loops that have no branches (ebc33c68) | 445 | 1,190 |
+| With those, and **short varints decoded without a branch** | 439 | 1,194 |
+| The prototype kernel, on the same backlogs | 72 to 76 | |
+
+Inline rows were expected to win. But a real row has 80 bytes, not the prototype's 32, so each further probe is another cache miss, and the shard grew by 140 MiB.
+Dense rows also gain from order: a report's keys are sorted, and so were the imported accounts. With a shuffled import they would gain less.
+
+### The distance to the roofline
+
+The merge remains six times slower than the prototype. A miss to memory took 15 ns on this machine when it overlapped with others, and 220 to 335 ns when not.
+
+| ns an entry | Work | What the prototype does instead |
+|---|---|---|
+| 140 | Overlapped misses: three lines for an account, and about seven for an item's row of 224 bytes and its cell | One line for an account. Its items fit the second-level cache, and a store's cells are sequential, so nothing can find an item's holders. |
+| 100 | Applying sums: standby parts, stock records, peak balances, allowances, saturation, and recalls of spent points | Two additions and a comparison |
+| 115 | Claims, compensations and borrows, mostly of the 2% scarce items, which visit all 1,800 stores | Nothing |
+| 45 | Decoding twice, and validation | One decoding |
+
+The branch-free prefetch shows that the memory system, not the code, limits the first row; only smaller rows would shorten it. A separate inline row of 40 bytes
+for earned points was estimated at a tenth of the merge, for 120 MiB a shard, and not built.
