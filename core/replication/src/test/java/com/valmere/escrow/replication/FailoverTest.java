@@ -39,6 +39,23 @@ class FailoverTest {
     }
 
     @Test
+    void replacesALeaderThatStopsReceivingAndThenSendingWithinTheGoal() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestGroup group = TestGroup.start(seed, RaftSettings.STORE);
+            group.simulator.runFor(WARM_UP_TIME_MS);
+            Member leader = group.awaitLeader();
+
+            group.simulator.getNetwork().cutOneWay((_, recipient) -> recipient.equals(leader.getId()));
+            group.submitCommand(leader, TestGroup.COMMAND_SIZE_BYTES);
+            group.simulator.runFor(100);
+            group.simulator.getNetwork().isolate(leader.getId()::equals);
+            group.simulator.runFor(160);
+
+            assertThat(group.getOthers(leader)).anyMatch(member -> member.replica.isLeader());
+        }
+    }
+
+    @Test
     void keepsItsLeaderWhenEveryNodeIsOftenDescheduled() {
         TestGroup group = TestGroup.start(1, RaftSettings.STORE);
         Member leader = group.awaitLeader();

@@ -127,7 +127,7 @@ final class FailureDetector {
     boolean isLeaderSuspected() {
         return isDisconnected
                 || responses.getUnacknowledgedMs() >= settings.leaderTimeoutMs() / 2
-                || loop.getMonotonicTimeMs() - lastContactTimeMs >= settings.leaderTimeoutMs() * 3 / 4;
+                || loop.getMonotonicTimeMs() - getWaitStartMs() >= settings.leaderTimeoutMs() * 3 / 4;
     }
 
     private void scheduleCheck() {
@@ -142,6 +142,7 @@ final class FailureDetector {
         recordDelay(latenessMs);
         if (latenessMs > settings.heartbeatIntervalMs()) {
             // This node was paused, and the leader's messages may be waiting in its socket.
+            responses.forgetResponses();
             restartTimeout();
         } else if (isDisconnected || nowMs >= getDeadlineMs()) {
             LOGGER.info(
@@ -153,7 +154,13 @@ final class FailureDetector {
     }
 
     private long getDeadlineMs() {
-        return lastContactTimeMs + getTimeoutMs() + getStaggerMs();
+        return getWaitStartMs() + getTimeoutMs() + getStaggerMs();
+    }
+
+    /** TCP soon stops the messages of a leader that receives nothing, so its silence continues the wait for an acknowledgement. */
+    private long getWaitStartMs() {
+        long unacknowledgedMs = responses.getUnacknowledgedMs();
+        return lastContactTimeMs - (unacknowledgedMs >= 2 * settings.slowResponseMs() ? unacknowledgedMs : 0);
     }
 
     private long getStaggerMs() {
