@@ -22,12 +22,14 @@ import org.slf4j.LoggerFactory;
 public final class UplinkMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(UplinkMonitor.class);
     private static final long RETRY_INTERVAL_MS = 5_000;
+    private static final long CONNECT_INTERVAL_MS = 30_000;
 
     private final NodeContext context;
     private final Replica<?> replica;
     private final Rpc<Empty, Empty> rpc;
     private final List<NodeId> gateways;
     private final List<NodeId> peers;
+    private final LinkResources resources;
     private EventLoop.Timer timer = () -> {};
     private long silenceStartMs;
 
@@ -37,6 +39,7 @@ public final class UplinkMonitor {
     public UplinkMonitor(NodeContext context, Replica<?> replica, LinkResources resources) {
         this.context = context;
         this.replica = replica;
+        this.resources = resources;
         this.rpc = resources.uplinkRpc();
         this.gateways = resources.gateways().getGateway().getGroupMembers();
         this.peers = context.id().getPeers();
@@ -45,12 +48,22 @@ public final class UplinkMonitor {
     public void start() {
         rpc.serve(
                 (_, request) -> callAny(gateways, context.timeouts().leaseMs()).thenApply(_ -> request));
+        context.loop().scheduleRepeatedly(CONNECT_INTERVAL_MS, this::connectFollower);
         replica.addLeadershipListener(this::handleLeadershipChange);
         handleLeadershipChange();
     }
 
     public void recordHubMessage() {
         silenceStartMs = context.loop().getMonotonicTimeMs();
+    }
+
+    /** Keeps a follower connected to its gateway, so that the first borrow after a failover waits for no handshake. */
+    private void connectFollower() {
+        NodeId gateway = resources.gateways().getGateway();
+        if (!replica.isLeader()
+                && !resources.leases().isLapsed(gateway.group(), context.loop().getMonotonicTimeMs())) {
+            rpc.call(gateway, Empty.getDefaultInstance(), context.timeouts().leaseMs());
+        }
     }
 
     private void handleLeadershipChange() {

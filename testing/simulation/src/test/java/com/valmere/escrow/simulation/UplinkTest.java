@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,22 @@ class UplinkTest extends ChainFixture {
             }
         }
 
+        assertThat(leaders).containsExactly(firstLeader);
+    }
+
+    @Test
+    void followersConnectToTheGatewayBeforeTheyLead() {
+        Set<NodeId> senders = new HashSet<>();
+        simulator.getNetwork().addFilter((sender, recipient, _, _) -> {
+            if (isStore(sender, 1) && isHub(recipient)) {
+                senders.add(sender);
+            }
+            return true;
+        });
+
+        simulator.runFor(60_000);
+
+        assertThat(senders).containsExactlyInAnyOrderElementsOf(firstLeader.getGroupMembers());
         assertThat(leaders).containsExactly(firstLeader);
     }
 
