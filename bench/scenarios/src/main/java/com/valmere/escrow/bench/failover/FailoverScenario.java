@@ -149,8 +149,8 @@ public record FailoverScenario(
         CompletableFuture<LoadResult> load = run.startLoadWithoutPrefetches(groups.affected(), window);
         CompletableFuture<LoadResult> otherLoad =
                 groups.unaffected().isEmpty() ? load : run.startLoadWithoutPrefetches(groups.unaffected(), window);
-        long faultStartNs = window.startNs() + getMargin().toNanos();
-        long faultEndNs = faultStartNs + faultDuration.toNanos();
+        long faultEndNs = window.endNs() - getMargin().toNanos();
+        long faultStartNs = faultEndNs - faultDuration.toNanos();
         chain.sleepUntil(faultStartNs - TARGET_LOOKUP_LEAD.toNanos());
         List<NodeId> targets = findTargets(chain, fault, targetStore);
         chain.sleepUntil(faultStartNs);
@@ -175,18 +175,21 @@ public record FailoverScenario(
 
     private Window createWindow(Chain chain, int roundIndex) {
         Duration duration = getMargin().multipliedBy(2).plus(faultDuration);
+        Window earliest = CheckedRun.createWindow(chain, Duration.ZERO, duration);
         if (startTimeNs == null) {
-            return CheckedRun.createWindow(chain, Duration.ZERO, duration);
+            return earliest;
         }
-        long startNs = startTimeNs
-                + roundIndex * faultDuration.plus(recoveryTime).toNanos()
-                - getMargin().toNanos();
-        if (startNs < chain.getTimeNs()) {
+        long faultStartNs =
+                startTimeNs + roundIndex * faultDuration.plus(recoveryTime).toNanos();
+        if (faultStartNs < earliest.startNs()) {
             throw new CommandException(
                     "round %d is %d ms behind its schedule. Give a later --start-at, or a longer --recovery-s."
-                            .formatted(roundIndex + 1, TimeUnit.NANOSECONDS.toMillis(chain.getTimeNs() - startNs)));
+                            .formatted(
+                                    roundIndex + 1, TimeUnit.NANOSECONDS.toMillis(earliest.startNs() - faultStartNs)));
         }
-        return Window.of(startNs, Duration.ZERO, duration);
+        long startNs = Math.max(earliest.startNs(), faultStartNs - getMargin().toNanos());
+        return new Window(
+                startNs, startNs, faultStartNs + faultDuration.plus(getMargin()).toNanos());
     }
 
     private static List<NodeId> findTargets(Chain chain, Fault fault, int store) {
