@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are virtual time. */
 class FailoverTest {
@@ -215,6 +217,24 @@ class FailoverTest {
         }
 
         assertThat(group.awaitLeader()).isNotEqualTo(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void handsLeadershipOverOnlyIfNoOtherDiskIsThrottledToo(boolean areAllThrottled) {
+        TestGroup group = TestGroup.start(1, RaftSettings.STORE);
+        Member leader = group.awaitLeader();
+        List<Boolean> changes = recordLeadershipChanges(leader);
+
+        for (int i = 0; i < 100 && changes.isEmpty(); i++) {
+            for (Member member : areAllThrottled ? group.members : List.of(leader)) {
+                member.host.setSyncTimeMs(i % 3 == 0 ? 60 : 1);
+            }
+            group.submitCommand(leader, TestGroup.COMMAND_SIZE_BYTES);
+            group.simulator.runFor(100);
+        }
+
+        assertThat(changes.isEmpty()).isEqualTo(areAllThrottled);
     }
 
     @Test

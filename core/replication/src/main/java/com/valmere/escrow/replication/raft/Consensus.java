@@ -204,13 +204,15 @@ public final class Consensus {
 
     public boolean isHealthySuccessor(NodeId member) {
         return appendSender.isHealthy(
-                member, Math.max(SLOW_SYNC_TIME_MS, logAdapter.getMaxSyncTimeMs()) * SLOW_SYNC_FACTOR);
+                member, Math.max(SLOW_SYNC_TIME_MS, logAdapter.getSyncTimes().getUpperBoundMs()) * SLOW_SYNC_FACTOR);
     }
 
     /** Returns whether this leader's disk is persistently much slower than that of a possible successor. */
     public boolean isDiskSlow() {
         long runningMs = leaderFlusher.getRunningTimeMs();
-        long syncTimeMs = runningMs >= HUNG_SYNC_TIME_MS ? runningMs : logAdapter.getMinSyncTimeMs();
+        long syncTimeMs = runningMs >= HUNG_SYNC_TIME_MS
+                ? runningMs
+                : logAdapter.getSyncTimes().getLowerBoundMs();
         return syncTimeMs >= SLOW_SYNC_TIME_MS && appendSender.hasSuccessor(syncTimeMs / SLOW_SYNC_FACTOR);
     }
 
@@ -345,7 +347,7 @@ public final class Consensus {
         RaftEnvelope envelope = builder.setVersion(MessageCodec.VERSION)
                 .setRecordNumber(log.getRecordNumber())
                 .setWitnessedNumber(log.getWitnessedNumber(recipient))
-                .setSyncTimeMs((int) logAdapter.getMaxSyncTimeMs())
+                .setSyncTimeMs((int) logAdapter.getSyncTimes().getUpperBoundMs())
                 .setIsRejoining(!owner.mayCampaign())
                 .setIsDemoted(owner.isDemoted())
                 .setMaxFormatVersion(owner.getMaxFormatVersion())

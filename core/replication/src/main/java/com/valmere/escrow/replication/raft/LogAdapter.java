@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * term and its vote share one fsync.
  */
 final class LogAdapter implements RaftStore {
-    private static final int SYNC_SAMPLE_COUNT = 8;
 
     /** MicroRaft's operation: it carries an entry from its proposer or its message to the log. */
     static final class Operation {
@@ -46,10 +45,7 @@ final class LogAdapter implements RaftStore {
 
     private final RaftLog log;
     private final DoubleConsumer syncDurations;
-    private final long[] recentSyncTimesMs = new long[SYNC_SAMPLE_COUNT];
-    private long syncCount;
-    private long minSyncTimeMs;
-    private long maxSyncTimeMs;
+    private final SyncTimes syncTimes = new SyncTimes();
 
     LogAdapter(NodeContext context, RaftLog log, DoubleConsumer syncDurations) {
         this.context = context;
@@ -95,14 +91,8 @@ final class LogAdapter implements RaftStore {
                 uncommittedEntries);
     }
 
-    /** Returns the shortest of the last fsyncs, which is high only if the disk is persistently slow. */
-    long getMinSyncTimeMs() {
-        return minSyncTimeMs;
-    }
-
-    /** Returns the longest of the last fsyncs, which is low only if the disk is reliably fast. */
-    long getMaxSyncTimeMs() {
-        return maxSyncTimeMs;
+    SyncTimes getSyncTimes() {
+        return syncTimes;
     }
 
     @Override
@@ -179,13 +169,7 @@ final class LogAdapter implements RaftStore {
 
     private void recordSyncTime(long durationMs) {
         syncDurations.accept(durationMs / 1000.0);
-        recentSyncTimesMs[(int) (syncCount++ % SYNC_SAMPLE_COUNT)] = durationMs;
-        minSyncTimeMs = durationMs;
-        maxSyncTimeMs = durationMs;
-        for (long timeMs : recentSyncTimesMs) {
-            minSyncTimeMs = Math.min(minSyncTimeMs, timeMs);
-            maxSyncTimeMs = Math.max(maxSyncTimeMs, timeMs);
-        }
+        syncTimes.recordDuration(durationMs);
     }
 
     // The members never change, and snapshots and compaction belong to the replica.
