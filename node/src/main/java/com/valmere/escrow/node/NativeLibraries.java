@@ -1,5 +1,6 @@
 package com.valmere.escrow.node;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.util.Native;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
@@ -42,6 +43,7 @@ public final class NativeLibraries {
                             + e.getMessage(),
                     e);
         }
+        Thread.ofPlatform().name("zstd-linker").daemon().start(NativeLibraries::linkZstdFunctions);
         if (!OpenSsl.isAvailable() || !Epoll.isAvailable()) {
             LoggerFactory.getLogger(NativeLibraries.class)
                     .warn(
@@ -49,6 +51,12 @@ public final class NativeLibraries {
                             OpenSsl.isAvailable(),
                             Epoll.isAvailable());
         }
+    }
+
+    /** The first call of zstd generates its method handles for 200 ms. On a store leader's event loop, that causes an election. */
+    private static void linkZstdFunctions() {
+        byte[] content = new byte[1];
+        Zstd.decompress(Zstd.compress(content), content.length);
     }
 
     /** Empty without the launcher, and on architectures other than x86-64 and AArch64. */

@@ -1,7 +1,9 @@
 package com.valmere.escrow.systemtests;
 
+import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.CommandResult;
 import com.valmere.escrow.systemtests.harness.Distribution;
@@ -9,6 +11,7 @@ import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +35,22 @@ class NodeLaunchTest {
                     .contains(".aot", "/lib/native/libnetty_tcnative", "/lib/native/libzstd-jni")
                     .doesNotContain(".so (deleted)");
         }
+    }
+
+    @Test
+    void aFollowerLinksZstdBeforeItNeedsIt(TestChain chain, @TempDir Path directory) throws IOException {
+        NodeId follower = chain.waitForLeader(NodeId.ofStore(1, 1)).getPeers().getFirst();
+        Path logFile = directory.resolve("classes.log");
+        String host = chain.getClient().getDeployment().getNode(follower).advertisedHost();
+        ProcessBuilder command = Distribution.buildCommand(
+                "host", "start", "--dir", chain.getDirectory(), "--host", host, "--node", follower);
+        command.environment().put("ESCROW_STORE_JAVA_OPTIONS", "-Xlog:class+init=info:file=" + logFile);
+        chain.getCluster().killNodes(List.of(follower));
+
+        CommandResult.runProcess(command).requireSuccess();
+
+        waitUntilAsserted(
+                () -> assertThat(logFile).content().contains("Initializing 'com/github/luben/zstd/ZstdDecompressCtx'"));
     }
 
     @Test
