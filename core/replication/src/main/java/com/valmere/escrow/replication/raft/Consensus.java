@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of MicroRaft over a {@link RaftLog}: it elects leaders, replicates entries and advances the log's commit
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The log is flushed before any message leaves, except a leader's appends, which overlap its own fsync.
  */
 public final class Consensus {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
+
     /** How many entries MicroRaft indexes on the heap, and how many read barriers it queues. */
     private static final int HEAP_ENTRY_COUNT = 4_096;
 
@@ -120,7 +124,8 @@ public final class Consensus {
                 context.loop(), settings, log, internals, executor, this::sendEnvelope, this::checkLeaderDelay);
         leaderFlusher = new LeaderFlusher(context.loop(), settings, log, logAdapter, internals, executor);
         commitRecorder = new CommitRecorder(context, settings, log, executor, appendSender);
-        failureDetector = new FailureDetector(context.id(), context.loop(), settings, executor, this::startCampaign);
+        failureDetector =
+                new FailureDetector(context.id(), context.loop(), settings, executor, this::handleLeaderTimeout);
     }
 
     public void start() {
@@ -286,6 +291,14 @@ public final class Consensus {
         } else if (envelope.hasVoteRequest() && log.getVotedFor() == sender.replica()) {
             failureDetector.restartTimeout();
         }
+    }
+
+    private void handleLeaderTimeout(long silenceMs) {
+        if (internals.canStartPreVote() && getLeader() != null) {
+            LOGGER.info(
+                    "{} suspects its leader {}, which it last heard {} ms ago", context.id(), getLeader(), silenceMs);
+        }
+        startCampaign();
     }
 
     private void startCampaign() {

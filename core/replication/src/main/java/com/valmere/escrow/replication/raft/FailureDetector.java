@@ -5,6 +5,7 @@ import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.runtime.DecayingValue;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ final class FailureDetector {
     private final EventLoop loop;
     private final RaftSettings settings;
     private final LoopExecutor executor;
-    private final Runnable onTimeout;
+    private final LongConsumer onTimeout;
     private final ResponseTracker responses;
     private final DecayingValue peakDelayMs;
     private EventLoop.@Nullable Timer timer;
@@ -41,7 +42,8 @@ final class FailureDetector {
     private long lastContactTimeMs;
     private long campaignEndTimeMs = Long.MIN_VALUE;
 
-    FailureDetector(NodeId id, EventLoop loop, RaftSettings settings, LoopExecutor executor, Runnable onTimeout) {
+    /** @param onTimeout gets the duration of the leader's silence, in ms */
+    FailureDetector(NodeId id, EventLoop loop, RaftSettings settings, LoopExecutor executor, LongConsumer onTimeout) {
         this.id = id;
         this.loop = loop;
         this.settings = settings;
@@ -145,9 +147,7 @@ final class FailureDetector {
             responses.forgetResponses();
             restartTimeout();
         } else if (isDisconnected || nowMs >= getDeadlineMs()) {
-            LOGGER.info(
-                    "{} suspects its leader {}, which it last heard {} ms ago", id, leader, nowMs - lastContactTimeMs);
-            onTimeout.run();
+            onTimeout.accept(nowMs - lastContactTimeMs);
         } else {
             scheduleCheck();
         }
