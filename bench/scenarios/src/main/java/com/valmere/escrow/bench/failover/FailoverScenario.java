@@ -73,15 +73,23 @@ public record FailoverScenario(
         int roundIndex = 0;
         for (Fault fault : selectedFaults) {
             List<Round> rounds = new ArrayList<>();
-            while (rounds.size() < roundCount) {
-                rounds.add(runRound(chain, injector, bulkWork, run, fault, roundIndex++, progress));
+            for (int i = 0; i < roundCount; i++, roundIndex++) {
+                if (startTimeNs != null && startTimeNs + getOffsetNs(roundIndex) < chain.getTimeNs()) {
+                    figures.getErrors()
+                            .add("the fault " + fault
+                                    + " began before its round. Give a later --start-at, or a longer --recovery-s.");
+                } else {
+                    rounds.add(runRound(chain, injector, bulkWork, run, fault, roundIndex, progress));
+                }
             }
-            putLoadFigures(
-                    figures,
-                    fault.toString(),
-                    run,
-                    LoadResult.merge(rounds.stream().map(Round::load).toList()));
-            putRoundFigures(figures, fault, rounds);
+            if (!rounds.isEmpty()) {
+                putLoadFigures(
+                        figures,
+                        fault.toString(),
+                        run,
+                        LoadResult.merge(rounds.stream().map(Round::load).toList()));
+                putRoundFigures(figures, fault, rounds);
+            }
         }
 
         run.checkHubs(figures);
@@ -173,20 +181,17 @@ public record FailoverScenario(
                 hub.countEpochs(store -> fault.mustKeepLease(store, targetStore)) - initialEpochCount);
     }
 
+    private long getOffsetNs(int roundIndex) {
+        return roundIndex * faultDuration.plus(recoveryTime).toNanos();
+    }
+
     private Window createWindow(Chain chain, int roundIndex) {
         Duration duration = getMargin().multipliedBy(2).plus(faultDuration);
         Window earliest = CheckedRun.createWindow(chain, Duration.ZERO, duration);
         if (startTimeNs == null) {
             return earliest;
         }
-        long faultStartNs =
-                startTimeNs + roundIndex * faultDuration.plus(recoveryTime).toNanos();
-        if (faultStartNs < earliest.startNs()) {
-            throw new CommandException(
-                    "round %d is %d ms behind its schedule. Give a later --start-at, or a longer --recovery-s."
-                            .formatted(
-                                    roundIndex + 1, TimeUnit.NANOSECONDS.toMillis(earliest.startNs() - faultStartNs)));
-        }
+        long faultStartNs = startTimeNs + getOffsetNs(roundIndex);
         long startNs = Math.max(earliest.startNs(), faultStartNs - getMargin().toNanos());
         return new Window(
                 startNs, startNs, faultStartNs + faultDuration.plus(getMargin()).toNanos());
