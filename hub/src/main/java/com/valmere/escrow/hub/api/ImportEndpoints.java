@@ -74,29 +74,29 @@ final class ImportEndpoints {
                 .whenComplete((_, _) -> runningImportCount--);
     }
 
-    /** Parses the body again if the ledger knows one of its skus in another form, which may be another shard's. */
+    /** The event loop also runs a shard, so nothing that takes time for each row runs on it. */
     private CompletableFuture<Batch> prepareBatch(Function<Map<String, String>, Batch> parse) {
         return loop.runInBackground(() -> parse.apply(Map.of()))
-                .thenCompose(batch -> checkKeys(batch)
-                        .thenCompose(resolvedSkus -> resolvedSkus.entrySet().stream()
-                                        .allMatch(entry -> entry.getKey().equals(entry.getValue()))
-                                ? CompletableFuture.completedFuture(batch)
-                                : loop.runInBackground(() -> parse.apply(resolvedSkus))));
+                .thenCompose(batch -> checkStores(batch)
+                        .thenCombine(batch.skuLookup().queryShards(shards), (_, knownSkus) -> knownSkus)
+                        .thenCompose(knownSkus -> loop.runInBackground(() -> resolveBatch(batch, knownSkus, parse))));
     }
 
-    /** Checks the stores and items that the ledger must know, and returns the resolved skus. */
-    private CompletableFuture<Map<String, String>> checkKeys(Batch batch) {
-        return checkStores(batch).thenCombine(batch.skuLookup().resolveSkus(shards), (_, resolvedSkus) -> {
-            batch.fieldsBySku().forEach((sku, field) -> {
-                if (!resolvedSkus.containsKey(sku)) {
-                    throw batch.commands().getFirst().command().hasImportItems()
-                            ? SkuLookup.createAlteredSkuProblem(field, sku, "\"verbatim\": true to the row")
-                            : Problem.ofInvalidField(
-                                    field, "is not an item of this chain: " + Identifiers.describeIdentifier(sku));
-                }
-            });
-            return resolvedSkus;
+    /** Parses the body again if the ledger knows one of its skus in another form, which may be another shard's. */
+    private static Batch resolveBatch(
+            Batch batch, List<List<String>> knownSkusByShard, Function<Map<String, String>, Batch> parse) {
+        Map<String, String> resolvedSkus = batch.skuLookup().resolveSkus(knownSkusByShard);
+        batch.fieldsBySku().forEach((sku, field) -> {
+            if (!resolvedSkus.containsKey(sku)) {
+                throw batch.commands().getFirst().command().hasImportItems()
+                        ? SkuLookup.createAlteredSkuProblem(field, sku, "\"verbatim\": true to the row")
+                        : Problem.ofInvalidField(
+                                field, "is not an item of this chain: " + Identifiers.describeIdentifier(sku));
+            }
         });
+        boolean isUnchanged = resolvedSkus.entrySet().stream()
+                .allMatch(entry -> entry.getKey().equals(entry.getValue()));
+        return isUnchanged ? batch : parse.apply(resolvedSkus);
     }
 
     /** Every shard has a session for every store, so this queries a shard to which the batch is sent anyway. */

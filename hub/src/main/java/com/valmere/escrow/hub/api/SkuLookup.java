@@ -50,12 +50,16 @@ final class SkuLookup {
                 "is " + Identifiers.describeIdentifier(sku) + "; to create exactly this sku, add " + verbatimOption);
     }
 
-    /** Maps each sku that names an item to the sku with which a command reaches that item. */
-    CompletableFuture<Map<String, String>> resolveSkus(Shards shards) {
+    /** Returns each shard's known skus, for {@link #resolveSkus}. */
+    CompletableFuture<List<List<String>>> queryShards(Shards shards) {
         return Futures.awaitAll(lookupSkusByShard.entrySet().stream()
-                        .map(entry -> findKnownSkus(shards, entry.getKey(), entry.getValue(), false)))
-                .thenApply(results -> chooseKnownSkus(
-                        results.stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new))));
+                .map(entry -> findKnownSkus(shards, entry.getKey(), entry.getValue(), false)));
+    }
+
+    /** Maps each sku that names an item to the sku with which a command reaches that item. Any thread may call it. */
+    Map<String, String> resolveSkus(List<List<String>> knownSkusByShard) {
+        return chooseKnownSkus(
+                knownSkusByShard.stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new)));
     }
 
     /** The first form of an unknown UPC counts as known for the later ones, so that one batch cannot create it twice. */
