@@ -23,7 +23,7 @@ import java.util.Set;
  */
 final class ImportParser {
     static final int MAX_ROW_COUNT = 20_000;
-    private static final int ITEM_ROWS_PER_COMMAND = 400;
+    private static final int ITEM_ROWS_PER_COMMAND = 2_000;
     private static final int ACCOUNT_ROWS_PER_COMMAND = 10_000;
     private static final int STORE_ITEM_ROWS_PER_COMMAND = 4_000;
 

@@ -9,8 +9,8 @@ public final class CommandCosts {
     /** A command that costs more than this is bulk work, and yields to the others. */
     private static final int MAX_SMALL_COST = 1_000;
 
-    /** A new item is allocated to every store. */
-    private static final int ITEM_ROW_COST = 40;
+    /** A new item gets a label and a row. The stores share its directive and its initial slice. */
+    private static final int ITEM_ROW_COST = 8;
 
     /** A row of demand or stock is looked up by its sku, and may cause a grant. */
     private static final int STORE_ITEM_ROW_COST = 4;

@@ -27,7 +27,7 @@ public final class CommandSubmitter {
     /** Trades the rate of a catch-up against the delay of a borrow. journal/hub-topology.md has the numbers. */
     private static final int MAX_IN_FLIGHT_REPORT_COST = 128_000;
 
-    /** Admits 16,000 stock rows or 1,600 products in each round trip between the hubs. */
+    /** Admits 16,000 stock rows or 8,000 products in each round trip between the hubs. */
     private static final int MAX_IN_FLIGHT_IMPORT_COST = 64_000;
 
     /** A staged backlog's merge arrives a commit and a store's round trip later. This many merges fill that time. */

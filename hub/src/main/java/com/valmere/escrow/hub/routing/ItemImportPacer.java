@@ -16,23 +16,19 @@ final class ItemImportPacer {
     /** For all shards together. As barcodes, that is 1.3 Mbit/s on each store's link. */
     private static final int ITEMS_PER_MS = 25;
 
-    /** Enough commands in flight, over all shards, to reach that rate despite the round trips between the hubs. */
-    private static final int CHAIN_CONCURRENCY = 4;
-
-    /** Over all shards: about 15 s of full commands, which is within their timeout. */
-    private static final int MAX_CHAIN_WAITING_COUNT = 1_000;
+    /** Over all shards. So many full commands take as long as their timeout. */
+    private static final int MAX_CHAIN_WAITING_COUNT = 256;
 
     private final EventLoop loop;
     private final int maxWaitingCount;
-    private final int chainConcurrency;
-    private final TaskQueue commands;
+    private final int shardCount;
+    private final TaskQueue commands = new TaskQueue(1);
 
     ItemImportPacer(NodeContext context) {
-        int concurrency = Math.ceilDiv(CHAIN_CONCURRENCY, context.shardCount());
+
         this.loop = context.loop();
-        this.chainConcurrency = concurrency * context.shardCount();
+        this.shardCount = context.shardCount();
         this.maxWaitingCount = MAX_CHAIN_WAITING_COUNT / context.shardCount();
-        this.commands = new TaskQueue(concurrency);
     }
 
     /** Runs {@code submission} in its turn. Rows that the ledger skips take no time, so a repeated import is fast. */
@@ -40,7 +36,7 @@ final class ItemImportPacer {
         return commands.submitUnlessFull(maxWaitingCount, () -> {
             long startTimeMs = loop.getMonotonicTimeMs();
             return submission.get().thenCompose(result -> {
-                long endTimeMs = startTimeMs + (long) result.getAppliedCount() * chainConcurrency / ITEMS_PER_MS;
+                long endTimeMs = startTimeMs + (long) result.getAppliedCount() * shardCount / ITEMS_PER_MS;
                 return Futures.createTimer(loop, Math.max(0, endTimeMs - loop.getMonotonicTimeMs()))
                         .thenApply(_ -> result);
             });

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** The segments that were last encoded for ranges of items. It is no part of the replicated state. */
 final class SegmentCache {
-    /** The number of segments in an import of 1.6 million items into one shard. */
+    /** The number of segments in an import of 8 million items into one shard. */
     private static final int MAX_SEGMENT_COUNT = 4_096;
 
     private record Range(int firstIndex, int endIndex) {}
