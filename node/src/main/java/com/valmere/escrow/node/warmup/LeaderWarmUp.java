@@ -7,6 +7,8 @@ import com.valmere.escrow.store.StoreNode;
 import com.valmere.escrow.transport.NettyEventLoop;
 import com.valmere.escrow.transport.security.Authenticator;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +30,13 @@ public final class LeaderWarmUp {
     /** A store that does not sell needs no warm-up, and a start stays cheap. */
     private static final int START_EVENT_COUNT = 100;
 
-    /** The pause after a sale as a multiple of its duration, so a busy machine gets less of the work. */
+    /** The pause after a sale, as a multiple of its duration. */
     private static final int PAUSE_FACTOR = 2;
+
+    /** Added on a busy machine, where a low priority does not protect the nodes of other scheduling groups. */
+    private static final Duration BUSY_PAUSE = Duration.ofMillis(200);
+
+    private static final Path LOAD_FILE = Path.of("/proc/loadavg");
 
     private static final long CHECK_INTERVAL_MS = 1_000;
     private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(100);
@@ -68,12 +75,24 @@ public final class LeaderWarmUp {
                 long startNs = System.nanoTime();
                 acceptedCount += till.sellBasket(sequence) == OperationType.SALE.getSuccessStatus() ? 1 : 0;
                 TimeUnit.NANOSECONDS.sleep(PAUSE_FACTOR * (System.nanoTime() - startNs));
+                if (Files.exists(LOAD_FILE)
+                        && isMachineBusy(
+                                Files.readString(LOAD_FILE),
+                                Runtime.getRuntime().availableProcessors())) {
+                    Thread.sleep(BUSY_PAUSE);
+                }
             }
             if (halted.isDone()) {
                 throw new IOException("a node of the warm-up has halted", halted.exceptionNow());
             }
             return acceptedCount;
         }
+    }
+
+    /** Returns whether the runnable threads in {@code loadLine}, without the caller, take more than half of the cores. */
+    static boolean isMachineBusy(String loadLine, int coreCount) {
+        int runnableCount = Integer.parseInt(loadLine.split("[ /]", -1)[3]);
+        return runnableCount - 1 > coreCount / 2;
     }
 
     private static Router startStore(EventLoop loop) throws IOException, InterruptedException {

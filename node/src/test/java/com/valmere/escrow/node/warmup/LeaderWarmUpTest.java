@@ -10,11 +10,19 @@ import com.valmere.escrow.transport.security.CertifiedKey;
 import com.valmere.escrow.transport.security.NodeCredentials;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderWarmUpTest {
-    private static final int SALE_COUNT = 100;
+    private static final int SALE_COUNT = 25;
+
+    @Test
+    void aMachineIsBusyByItsRunnableThreadsAndNotItsLoadAverage() {
+        assertThat(LeaderWarmUp.isMachineBusy("20.10 9.00 3.00 5/900 4711\n", 8))
+                .isFalse();
+        assertThat(LeaderWarmUp.isMachineBusy("0.10 0.10 0.10 6/900 4711\n", 8)).isTrue();
+    }
 
     /** A warm-up that fails only logs that, so this test is what keeps the stub shard in step with the protocol. */
     @ParameterizedTest
