@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -204,9 +205,21 @@ public final class HubApi {
 
     /** Returns the sum of the selected stores' epochs, which rises with each lost lease. */
     public long countEpochs(IntPredicate isSelected) {
+        return sumEpochs(readEpochs(), isSelected);
+    }
+
+    /** Returns each store's epoch. */
+    public Map<Integer, Long> readEpochs() {
         return readList("/v1/stores", "stores").stream()
-                .filter(store -> isSelected.test(store.required("store").intValue()))
-                .mapToLong(store -> store.required("epoch").longValue())
+                .collect(Collectors.toMap(
+                        store -> store.required("store").intValue(),
+                        store -> store.required("epoch").longValue()));
+    }
+
+    public static long sumEpochs(Map<Integer, Long> epochsByStore, IntPredicate isSelected) {
+        return epochsByStore.entrySet().stream()
+                .filter(entry -> isSelected.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
                 .sum();
     }
 

@@ -11,6 +11,7 @@ import com.valmere.escrow.traffic.Product;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -21,9 +22,15 @@ import tools.jackson.databind.JsonNode;
  *
  * @param scarceBalances the balance of each scarce product, in the catalog's order
  * @param operationCounts the operations that the audit found in each hub's archive
+ * @param epochsByStore each store's epoch, which rises with each lease that it loses
  * @param errors the audit's findings
  */
-record LedgerState(TotalsChecksum totals, List<Long> scarceBalances, List<Long> operationCounts, Errors errors) {
+record LedgerState(
+        TotalsChecksum totals,
+        List<Long> scarceBalances,
+        List<Long> operationCounts,
+        Map<Integer, Long> epochsByStore,
+        Errors errors) {
     private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SETTLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -47,6 +54,7 @@ record LedgerState(TotalsChecksum totals, List<Long> scarceBalances, List<Long> 
                         .mapToObj(product -> totals.balances()[product])
                         .toList(),
                 audit.operationCounts(),
+                new HubApi(chain, 1).readEpochs(),
                 errors);
     }
 

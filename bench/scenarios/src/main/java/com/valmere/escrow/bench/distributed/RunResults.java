@@ -1,6 +1,7 @@
 package com.valmere.escrow.bench.distributed;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.bench.chain.HubApi;
 import com.valmere.escrow.bench.check.Errors;
 import com.valmere.escrow.bench.check.StockEvents;
 import com.valmere.escrow.bench.check.StockEvents.FalseRefusals;
@@ -76,12 +77,21 @@ public final class RunResults {
         return events.countFalseRefusals(initialState.toItemTotals(products), products);
     }
 
+    /** Counts the leases that the stores that pass {@code storeFilter} lost between 'prepare' and 'check'. */
+    public long countLostLeases(IntPredicate storeFilter) throws IOException {
+        long initialEpochCount = HubApi.sumEpochs(initialState.epochsByStore(), storeFilter);
+        return files.readFiles(DistributedRun.FINAL_STATE_FILE, LedgerState.class).stream()
+                .mapToLong(state -> HubApi.sumEpochs(state.epochsByStore(), storeFilter) - initialEpochCount)
+                .sum();
+    }
+
     /** Returns the figures of {@link PeakScenario}, and writes the tables. */
     public Figures reportPeak() throws IOException {
         Figures figures = createFigures("peak");
         Measurements total = sumMeasurements(_ -> true);
         PeakScenario.putLoadFigures(
                 figures, "", total, countFalseRefusals(_ -> true), getWindow().toMeasuredDuration());
+        figures.putCount("lost_leases", countLostLeases(_ -> true));
         checkResults(figures, 0, TotalsChecksum.ZERO);
         writeTables(Map.of("all", total), getWindow().measuredFromNs());
         return figures;
@@ -118,7 +128,8 @@ public final class RunResults {
 
     /** Writes each group's latency by second from {@code originNs}, and each generator's over the measured window. */
     public void writeTables(Map<String, Measurements> groups, long originNs) throws IOException {
-        String columns = "sales,p50_ms,p99_ms,max_ms,refusals,borrows,mean_send_delay_ms,max_send_delay_ms";
+        String columns =
+                "sales,p50_ms,p99_ms,max_ms,refusals,borrows,mean_send_delay_ms,max_send_delay_ms,covered_p99_ms";
         List<String> seconds = new ArrayList<>(List.of("group,second," + columns));
         long originSecond = TimeUnit.NANOSECONDS.toSeconds(originNs);
         new TreeMap<>(groups)
@@ -175,7 +186,7 @@ public final class RunResults {
     private static String formatInterval(TimeSeries.Interval interval) {
         return String.format(
                 Locale.ROOT,
-                "%d,%.1f,%.1f,%.1f,%d,%d,%.2f,%.1f",
+                "%d,%.1f,%.1f,%.1f,%d,%d,%.2f,%.1f,%.1f",
                 interval.countSales(),
                 interval.getPercentileMs(50),
                 interval.getPercentileMs(99),
@@ -183,6 +194,7 @@ public final class RunResults {
                 interval.getRefusalCount(),
                 interval.getBorrowCount(),
                 interval.computeMeanSendDelayMs(),
-                interval.getMaxSendDelayUs() / 1_000.0);
+                interval.getMaxSendDelayUs() / 1_000.0,
+                interval.getCoveredPercentileMs(99));
     }
 }

@@ -1,9 +1,12 @@
 package com.valmere.escrow.bench.load;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /** The sales of each second on the chain's clock, by when they were due, warm-up included. Not thread-safe. */
@@ -60,6 +63,13 @@ public record TimeSeries(Map<Long, Interval> seconds) {
             return coveredLatenciesUs.getValueAtPercentile(percentile) / 1_000.0;
         }
 
+        /** The same for the sales that borrowed. */
+        public double getBorrowPercentileMs(double percentile) {
+            Histogram borrowLatenciesUs = latenciesUs.copy();
+            borrowLatenciesUs.subtract(coveredLatenciesUs);
+            return borrowLatenciesUs.getValueAtPercentile(percentile) / 1_000.0;
+        }
+
         private void addAll(Interval other) {
             coveredLatenciesUs.add(other.coveredLatenciesUs);
             latenciesUs.add(other.latenciesUs);
@@ -83,6 +93,17 @@ public record TimeSeries(Map<Long, Interval> seconds) {
             }
         });
         return sum;
+    }
+
+    /** Returns every interval of {@code length} in the measured part of {@code window}, one second apart. */
+    public List<Interval> listSlidingIntervals(Window window, Duration length) {
+        long lastStartNs = Math.max(window.measuredFromNs(), window.endNs() - length.toNanos());
+        return LongStream.iterate(
+                        window.measuredFromNs(),
+                        startNs -> startNs <= lastStartNs,
+                        startNs -> startNs + TimeUnit.SECONDS.toNanos(1))
+                .mapToObj(startNs -> sumInterval(startNs, startNs + length.toNanos()))
+                .toList();
     }
 
     void recordSale(Outcome outcome, long intendedNs, long sentNs, long answeredNs) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the collected files of {@link StormSteps} into figures and tables. Used once. */
 public final class StormReport {
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
+    private static final Duration SLIDING_INTERVAL_DURATION = Duration.ofSeconds(5);
 
     private final ResultFiles files;
     private final RunResults results;
@@ -60,6 +61,7 @@ public final class StormReport {
         putMilestones();
 
         IntPredicate isCut = recovery.storePositions()::containsKey;
+        figures.putCount("other_lost_leases", results.countLostLeases(isCut.negate()));
         Map<String, Measurements> groups = new HashMap<>();
         groups.put("connected", putLatencies("connected", isCut.negate()));
         groups.put("recovering", putLatencies("recovering", isCut));
@@ -147,13 +149,20 @@ public final class StormReport {
         long mergeEndNs = Math.max(getLatestTimeNs(Milestone.BALANCES), getLatestTimeNs(Milestone.HISTORY));
         figures.putDecimal(group + "_p50_ms", measurements.getPercentileMs(Latency.SALE, 50));
         figures.putDecimal(group + "_p99_ms", measurements.getPercentileMs(Latency.SALE, 99));
+        TimeSeries.Interval baseline =
+                series.sumInterval(healTimeNs - BASELINE_DURATION.toNanos(), healTimeNs - TimeUnit.SECONDS.toNanos(1));
+        TimeSeries.Interval merge = series.sumInterval(healTimeNs, mergeEndNs);
+        figures.putDecimal(group + "_before_p99_ms", baseline.getPercentileMs(99));
+        figures.putDecimal(group + "_merge_p99_ms", merge.getPercentileMs(99));
         figures.putDecimal(
-                group + "_before_p99_ms",
-                series.sumInterval(healTimeNs - BASELINE_DURATION.toNanos(), healTimeNs - TimeUnit.SECONDS.toNanos(1))
-                        .getPercentileMs(99));
-        figures.putDecimal(
-                group + "_merge_p99_ms",
-                series.sumInterval(healTimeNs, mergeEndNs).getPercentileMs(99));
+                group + "_worst_5s_p99_ms",
+                series.listSlidingIntervals(results.getWindow(), SLIDING_INTERVAL_DURATION).stream()
+                        .mapToDouble(interval -> interval.getPercentileMs(99))
+                        .max()
+                        .orElseThrow());
+        figures.putDecimal(group + "_before_borrow_p50_ms", baseline.getBorrowPercentileMs(50));
+        figures.putDecimal(group + "_merge_borrow_p50_ms", merge.getBorrowPercentileMs(50));
+        figures.putPercentage(group + "_merge_borrow_pct", merge.getBorrowCount(), merge.countSales());
         PeakScenario.putFalseRefusals(figures, group + "_", measurements, results.countFalseRefusals(storeFilter));
         return measurements;
     }
