@@ -101,6 +101,10 @@ public final class RunResults {
     public void checkResults(Figures figures, long otherOperationCount, TotalsChecksum otherTotals) throws IOException {
         Errors errors = figures.getErrors();
         errors.addAll(initialState.errors());
+        int storeCount = generators.getFirst().settings().storeCount();
+        if (loadedStores.size() != storeCount) {
+            errors.add("only " + loadedStores.size() + " of " + storeCount + " stores have a result of 'load'");
+        }
         long operationCount = otherOperationCount;
         TotalsChecksum expectedTotals = initialState.totals().plus(otherTotals);
         long maxMergeMs = 0;
