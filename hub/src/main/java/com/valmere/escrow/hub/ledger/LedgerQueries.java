@@ -26,12 +26,16 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Answers one {@link LedgerQuery}. */
 final class LedgerQueries {
     /** Ends a page of records early, which keeps it below the network's message size. */
     private static final int MAX_PAGE_SIZE_BYTES = 8 << 20;
+
+    /** Bounds the event loop's time for one query of a store's items. Each query costs a round trip between hubs. */
+    private static final int MAX_SCANNED_ITEM_COUNT = 16_384;
 
     private final Shard shard;
     private final EscrowTable table;
@@ -159,7 +163,8 @@ final class LedgerQueries {
 
     private void listSkus(Page page) {
         int firstIndex = Math.clamp(page.getAfter(), 0, table.getItemCount());
-        result.setCatalogPage(shard.catalog.createPage(firstIndex, endPage(page, firstIndex, table.getItemCount())));
+        result.setCatalogPage(
+                shard.catalog.createPage(firstIndex, endPage(page.getLimit(), firstIndex, table.getItemCount())));
     }
 
     /** The cursor has a store in its high half, and an item's index in its low half. */
@@ -198,15 +203,18 @@ final class LedgerQueries {
         if (session == null) {
             return;
         }
-        listIndexes(storePage.getPage(), table.getItemCount(), index -> {
+        int firstIndex = Math.clamp(storePage.getPage().getAfter(), 0, table.getItemCount());
+        int endIndex = endPage(MAX_SCANNED_ITEM_COUNT, firstIndex, table.getItemCount());
+        LongStream indexes = IntStream.range(firstIndex, endIndex)
+                .filter(index -> isListed.test(table.getItem(index), session))
+                .asLongStream();
+        listSparseIndexes(storePage.getPage(), indexes, index -> {
             Item item = table.getItem(index);
-            if (isListed.test(item, session)) {
-                result.addStoreSlicesBuilder()
-                        .setSku(shard.catalog.getLabel(item).getSku())
-                        .setHeld(item.getHeld(session))
-                        .setExclusive(item.getExclusive(session))
-                        .setStock(item.getStock(session));
-            }
+            result.addStoreSlicesBuilder()
+                    .setSku(shard.catalog.getLabel(item).getSku())
+                    .setHeld(item.getHeld(session))
+                    .setExclusive(item.getExclusive(session))
+                    .setStock(item.getStock(session));
         });
     }
 
@@ -246,7 +254,7 @@ final class LedgerQueries {
     /** The cursor is the first index of the page. */
     private void listIndexes(Page page, int count, IntConsumer consumer) {
         int firstIndex = Math.clamp(page.getAfter(), 0, count);
-        int endIndex = endPage(page, firstIndex, count);
+        int endIndex = endPage(page.getLimit(), firstIndex, count);
         for (int index = firstIndex; index < endIndex; index++) {
             consumer.accept(index);
         }
@@ -263,8 +271,8 @@ final class LedgerQueries {
     }
 
     /** Returns the end index of the page, and makes it the next cursor unless the page is the last. */
-    private int endPage(Page page, int firstIndex, int count) {
-        int endIndex = Math.clamp((long) firstIndex + page.getLimit(), firstIndex, count);
+    private int endPage(int maxIndexCount, int firstIndex, int count) {
+        int endIndex = Math.clamp((long) firstIndex + maxIndexCount, firstIndex, count);
         if (endIndex < count) {
             result.setNext(endIndex);
         }

@@ -6,8 +6,11 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemView;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.StorePage;
+import com.valmere.escrow.hub.wire.StoreSliceView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,26 @@ class StockRecordTest {
         assertThat(listAdjustments()).containsExactly(15L);
         assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(20);
         assertThat(second.getSlice(key)).isGreaterThanOrEqualTo(25);
+    }
+
+    @Test
+    void aQueryOfAStoresStockSkipsTheItemsThatItDoesNotCarry() {
+        for (int i = 0; i < 3; i++) {
+            chain.importItem(0);
+            chain.importItem(0);
+            chain.addDeliveredItem(5);
+        }
+
+        QueryResult firstPage = listStock(0, 2);
+        QueryResult lastPage = listStock(firstPage.getNext(), 2);
+
+        assertThat(firstPage.getStoreSlicesList())
+                .extracting(StoreSliceView::getSku)
+                .containsExactly("item-2", "item-5");
+        assertThat(lastPage.getStoreSlicesList())
+                .extracting(StoreSliceView::getSku)
+                .containsExactly("item-8");
+        assertThat(lastPage.hasNext()).isFalse();
     }
 
     @Test
@@ -144,6 +167,14 @@ class StockRecordTest {
                 .filter(FeedEntry::hasAdjustment)
                 .map(entry -> entry.getAdjustment().getQuantity())
                 .toList();
+    }
+
+    private QueryResult listStock(long after, int limit) {
+        StorePage.Builder page = StorePage.newBuilder()
+                .setStore(1)
+                .setPage(Page.newBuilder().setAfter(after).setLimit(limit));
+        return chain.ledger.query(
+                LedgerQuery.newBuilder().setListStoreStock(page).build());
     }
 
     private List<RecountView> listRecounts() {
