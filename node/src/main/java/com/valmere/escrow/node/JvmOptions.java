@@ -97,11 +97,16 @@ public final class JvmOptions {
             // Memory that the heap released, or took only to collect less often, would fault inside a later pause.
             "-XX:MaxHeapFreeRatio=100",
             "-XX:GCTimeRatio=3",
-            // A storm takes branches that calm traffic never does, so the merge is compiled again just when the cores
-            // are
-            // busiest. Less inlining makes that a third of the work. journal/storm-merge.md has the measurements.
+            // A storm takes branches that calm traffic never does, so the merge is compiled again when the cores
+            // are busiest. Less inlining makes that a third of the work. journal/storm-merge.md has the measurements.
             "-XX:FreqInlineSize=120",
-            "-XX:InlineSmallCode=800");
+            "-XX:InlineSmallCode=800",
+            // A storm's history and snapshots can fill every core, so background threads yield to the event loops.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:VMThreadPriority=0",
+            "-XX:CompilerThreadPriority=0",
+            "-XX:JavaPriority1_To_OSPriority=8",
+            "-XX:-PrintWarnings");
 
     private JvmOptions() {}
 

@@ -22,7 +22,7 @@ public interface StateMachine<R> {
         return 1;
     }
 
-    /** Returns true during a burst of commands. The next snapshot then waits, for at most one more snapshot interval. */
+    /** Returns true during a burst of commands. The next snapshot then waits, until the log has at most two intervals. */
     default boolean isBusy() {
         return false;
     }

@@ -57,6 +57,18 @@ class SnapshotTest {
     }
 
     @Test
+    void aDeferredSnapshotDoesNotFollowTheEndOfTheBurstAtOnce() {
+        leader.stateMachine.isBusy = true;
+        commitSlowly(SNAPSHOT_INTERVAL + 1, TestGroup.COMMAND_SIZE_BYTES);
+        leader.stateMachine.isBusy = false;
+
+        commitSlowly(SNAPSHOT_INTERVAL / 5, TestGroup.COMMAND_SIZE_BYTES);
+        assertThat(leader.stateMachine.snapshotCount).isZero();
+        commitSlowly(SNAPSHOT_INTERVAL / 2, TestGroup.COMMAND_SIZE_BYTES);
+        assertThat(leader.stateMachine.snapshotCount).isOne();
+    }
+
+    @Test
     void transfersOnlyTheBlocksThatALaggingFollowerLacks() {
         commitSlowly(100, LARGE_COMMAND_BYTES);
         follower.host.crash();

@@ -164,7 +164,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         haltHandler.accept(reason, cause);
     }
 
-    /** The priority takes effect on a store node, whose JVM options map it to a nice value. */
+    /** A node's JVM options map the priority to a nice value. */
     @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
     private static ForkJoinWorkerThread createBackgroundThread(ForkJoinPool pool) {
         ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);

@@ -15,7 +15,9 @@ final class LogCompactor {
     /** Bounds the disk that a peer's slow transfer or catch-up can use. */
     private static final double MAX_RETAINED_INTERVALS = 32;
 
-    private static final double MAX_DEFERRED_INTERVALS = 1;
+    /** Bounds the log that a busy state machine accumulates. */
+    private static final double MAX_ELAPSED_INTERVALS = 2;
+
     private static final long PIN_TIMEOUT_MS = 60_000;
 
     private record Pin(long index, long expiryTimeMs) {}
@@ -24,7 +26,9 @@ final class LogCompactor {
     private final RaftSettings settings;
     private final RaftLog log;
     private final Map<NodeId, Pin> pins = new HashMap<>();
-    private double intervalsUntilSnapshot;
+    private double elapsedIntervals;
+    private double dueIntervals;
+    private double jitterIntervals;
 
     LogCompactor(NodeContext context, RaftSettings settings, RaftLog log) {
         this.context = context;
@@ -34,19 +38,28 @@ final class LogCompactor {
 
     /** The jitter prevents the replicas of a group from writing their snapshots at the same time. */
     void restartInterval() {
-        intervalsUntilSnapshot = context.random().nextDouble(0.75, 1);
+        elapsedIntervals = 0;
+        dueIntervals = context.random().nextDouble(0.75, 1);
+        jitterIntervals = dueIntervals - 0.5;
     }
 
-    void countAppliedEntry(long index) {
-        intervalsUntilSnapshot -= getIntervalShare(index);
+    /**
+     * A burst of commands moves the snapshot to a random time well after its end. At the end itself, all nodes would write
+     * their snapshots together, beside the other work that has waited.
+     */
+    void countAppliedEntry(long index, boolean isStateMachineBusy) {
+        elapsedIntervals += getIntervalShare(index);
+        if (isStateMachineBusy) {
+            dueIntervals = Math.clamp(elapsedIntervals + jitterIntervals, dueIntervals, MAX_ELAPSED_INTERVALS);
+        }
     }
 
     void requestSnapshot() {
-        intervalsUntilSnapshot = -MAX_DEFERRED_INTERVALS;
+        elapsedIntervals = MAX_ELAPSED_INTERVALS;
     }
 
-    boolean isSnapshotDue(boolean isStateMachineBusy) {
-        return intervalsUntilSnapshot <= (isStateMachineBusy ? -MAX_DEFERRED_INTERVALS : 0);
+    boolean isSnapshotDue() {
+        return elapsedIntervals >= dueIntervals;
     }
 
     /** Keeps the entries after {@code index}, which {@code peer} needs once its snapshot transfer has finished. */

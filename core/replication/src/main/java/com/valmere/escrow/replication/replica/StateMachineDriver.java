@@ -152,10 +152,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     void applyCommittedEntries() throws IOException {
         try {
             applyEntries();
-            if (isUsable
-                    && compactor.isSnapshotDue(stateMachine.isBusy())
-                    && writer.isIdle()
-                    && appliedIndex > getSnapshotIndex()) {
+            if (isUsable && compactor.isSnapshotDue() && writer.isIdle() && appliedIndex > getSnapshotIndex()) {
                 takeSnapshot();
             }
         } catch (RuntimeException e) {
@@ -227,7 +224,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
                 commands.completeCommand(index, entry.getTerm(), i, stateMachine.apply(index, entry.getCommands(i)));
             }
             appliedIndex = index;
-            compactor.countAppliedEntry(index);
+            compactor.countAppliedEntry(index, stateMachine.isBusy());
         }
     }
 
