@@ -42,10 +42,24 @@ on 32 cores:
 | 4a6757b | 90, 119 | 173, 224 |
 | All | 53, 71 | 95, 122 |
 
-That is 18 to 27 ms above virtual time. A quiet machine was not available, so the share of scheduling delays is unknown.
+That is 18 to 27 ms above virtual time, and mostly scheduling: [quiet machines](../docs/performance.md#a-borrow) are 5 to 10 ms above it.
 
-**CPU is not established.** `bench hub` with 300 emulated stores ran once for each of three rows, at a load average near 200. It
-gave 0.24 cores a hub for none, 0.38 for P and 0.39 for all, but the starved driver made 12,700, 14,700 and 22,300 sales.
+### CPU and fsyncs
+
+Commit 3b530ae has a switch for each step, written again after the first ones were lost: `-Dtune.borrow.disabled=PDFRCVA`. C is the copies from all
+three hubs, and V and A are the two store changes. Each row is `bench hub --stores 600 --shards 1 --load-divisor 8 --storms 0` on two 8-core
+VMs, in opposite orders: 2,500 sales and 77 prefetches a second, and about 50 borrows of waiting sales in 30 s.
+
+| Steps | Borrow p50, ms | Fsyncs/s of a node | Cores of a node |
+|---|---|---|---|
+| None | 163, 167 | 29, 29 | 0.44, 0.44 |
+| P | 127, 124 | 68, 68 | 0.57, 0.48 |
+| P and D | 139, 128 | 35, 40 | 0.73, 0.53 |
+| P, D, F and R | 91, 86 | 41, 41 | 0.62, 0.55 |
+| **All** | **88, 90** | **40, 40** | **0.59, 0.58** |
+
+Together they halve a borrow, for 38% more fsyncs and a third more CPU. The first VM's host was contended, so the single steps' CPU is within the
+noise. P alone now costs 2.3 times the fsyncs, not 14, because gateways batch their reports. The CPU of V and A was not measured.
 
 ## Decisions
 

@@ -62,3 +62,24 @@ wait was 237 ms. The worst round's p99 from 2 s was 109 ms, against 46 without a
   reports lost at the gateway close the window, so the borrow is never sent. Hedging those too gave 518 ms for 1,026.
 - **A handover helps the tills.** The Java client stayed with the node that answered last, which now forwarded, and the
   benchmark's tills asked for the leader only every 2 s. Forwarded answers now carry `Forwarded-To`.
+
+## On separate machines
+
+[Performance](../docs/performance.md#failover) has the figures. The simulator's links had hidden most of these:
+
+| Finding | Change | Gain |
+|---|---|---|
+| The 649 ms were not a slow election. Hedges alternate between the other two hubs, of which one had failed. | A gateway resends its hedges to a new leader. Hedging every 75 ms through both hubs (not built) would triple the copies at an overloaded shard. | Simulated, 16 rounds: at most 576 ms |
+| Without an uplink, a leader's borrows timed out until the handover, after 2.1 s. | A follower relays the hedge. The handover comes after 1.6 s. | From 1,002 ms and a false refusal (simulated) to 255 ms (real) |
+| That relay alone made it worse: 18 false refusals in eight rounds. Its answers kept the lease, but the grant went to the leader. | The shard also sends the grant through that follower. | Included above |
+| A leader that receives nothing soon stops sending, because TCP's window fills. The followers then began a whole new timeout: 449 ms. | The silence continues the wait for an acknowledgement. | Simulated only: a leader within 260 ms |
+| A throttled disk alternates between fast fsyncs and stalls, so the shortest of eight showed nothing. The p99 stayed at 92 ms. | Eight stalls among the last 64 count too. | A real handover after about 1 s; its p99 was not measured |
+| A borrow waited for a new leader's TLS handshake. | Followers connect to the gateway in advance: two more idle connections a store. | Not measured; three round trips |
+
+**3% loss is still missed.** A lost probe is retransmitted after the next one, 10 ms later, which is barely above the margin and the
+VMs' noise, so the demotion took 7 s. The 213 ms that tills see meanwhile is TCP's timeout, probably for a lost HTTP response. The next
+step would be the kernel's retransmission counters, which need no probes.
+
+**A borrow behind 60 ms of delay** pays it three times: to the hub, to a follower and to the till. That is 235 ms before any handover.
+
+Three more runs on those machines gave no figures, because the benchmark's import overran its schedule. It now skips a late round.
