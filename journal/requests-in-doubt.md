@@ -24,8 +24,16 @@ answer repeats or voids the request, and a till with an acceptance never sends i
 the doubt. A node's retry must then not record a refusal, which would look like the till's: it is *speculative*.
 
 A node first kept a request in doubt if a *different*, later request had its identity. The history checker's conflicting bodies
-then failed the audit after an ordinary election, and a salvage would have counted a request that got 422. For the node, any
-outcome of the identity now settles it. A salvage still counts both, because tills may reuse sequences after a store's loss.
+then failed the audit after an ordinary election, and a salvage would have counted a request that got 422. Then any
+outcome of the identity settled it, which silently lost an acknowledged sale whose till reused the sequence after a rollback. The
+missing fact was whether the till got that 422, so the replicated state now keeps a hash of the last 16,384 conflicts, in at most
+128 KiB. An event for each conflict would be exact, but a defective till could then grow the log without a limit. Not built. Only
+listing such requests was rejected, because the audit would pass without an acknowledged sale. An ordinary election now fails the
+audit only while a till has both reused an identity and left the first request unanswered.
+
+Fault seed 7400032 kept a damaged log without a disaster. The guess was that outcomes had expired before the comparison. A trace
+showed a conflict whose leader's clock was a day behind, so that it seemed to precede the outcome. The recorded conflicts need no
+clock. Expiry can have that effect too, but only the hubs could then compare the log, and it remains a limit.
 
 The cost is a wrongly counted request in two cases, each printed by identity. A till abandons an unanswered request, against the
 guide, and the store would refuse it. Or the last disk's snapshot is damaged, and a refusal had not reached its event file. Events
@@ -59,8 +67,13 @@ skips each block without one, so the window grew from one day to eight. Its cost
 Their 200 ms window needed no change. `ShardForkTest` loses the merge of a sale inside and outside it, and the store reports the
 sale again without an operator.
 
-## Not closed
+## A retry of an operation that a shard has merged
 
-If a shard merged the truncated operation, and the node's retry is accepted before the store reaches that shard again, the
-balances have it twice. That is the [gap](../docs/recovery.md#gaps)'s rule for any retry. Retrying only while connected would
-narrow it, but a leader's crash during a cut could then fail the audit. This is by reading; no seed has shown it.
+If the node's retry was accepted before the store reached that shard again, the audit failed, but the salvage then added the
+operation a second time: a stock of 9,140 for an expected 9,070. The retry's time placed it after the shard's last event.
+
+| Option | Verdict |
+|---|---|
+| Retry only while connected | A leader's crash during a cut could then fail the audit. Not built. |
+| Record the retry at the original time | At the original position it would have the original stamp, which hides the fork and any different event before it. Not built. |
+| **Store the original time beside the retry's** | Chosen. The salvage estimates from it, as for a request in doubt. |

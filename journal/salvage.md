@@ -73,4 +73,7 @@ intact one sends one page. The command has not run with 1,800 stores.
 
 The current log came first. After a restore of the hubs, its voids then preceded their sales on a found disk, so an
 `escrow:salvage` void undid each, and the history checker's consumer saw the sale undone under two ids. It now comes last.
-Two found disks in the wrong order can still do that to the feed, though not to the balances.
+Two found disks in the wrong order could still do that. Sorting the disks by time would not help one that is found later. So a
+void that found no sale now never gains one, and the feed id of a void that undoes a sale derives from that sale. If both branches
+have a void, an entry without effect can still appear under a second id. It cannot share the id of the undoing, which a consumer
+would then skip. order can still do that to the feed, though not to the balances.

@@ -206,7 +206,7 @@ public final class Salvage {
                                 new RemoteLog(client, List.of(node), log.name()),
                                 false))));
         logs.addAll(listStoppedLogs(store, stoppedLogs));
-        // Last, so that its voids find the sales of earlier branches, and keep their feed ids after a restore.
+        // Last, because the hubs normally got the earlier branches first, and the first form of a request is kept.
         logs.add(currentLog);
         return salvageLogs(store, logs);
     }

@@ -142,6 +142,11 @@ public final class FeedReader {
     /** Omits the position, which a salvage changes. The hash tells apart two branches' requests under one identity. */
     private static String formatId(int store, RecordedOperation recorded) {
         TillRequest request = recorded.request();
+        // Which void undoes a sale depends on the order in which its branches reach the hubs, so the sale identifies
+        // it.
+        if (recorded.voidedSale() != null && request.operation() instanceof Operation.VoidSale voidSale) {
+            request = new TillRequest(voidSale.original(), voidSale, null, null);
+        }
         Fingerprint hash = new Fingerprint().addText(request.identity().till()).addText(request.reference());
         recorded.getLines()
                 .forEach(line ->

@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
@@ -145,10 +146,10 @@ record PageSalvager(
                 evidence.createRecord(history).ifPresent(records::add);
                 allEvidence.add(evidence);
             }
-            if (page.source().getIsInDoubt()) {
-                MergedRanges.listRanges(shard)
-                        .forEach(range ->
-                                MergedRanges.assumeMergedByTime(range, appended).ifPresent(records::add));
+            for (MergedRange range : MergedRanges.listRanges(shard)) {
+                MergedRanges.assumeMergedByTime(
+                                range, page.source().getIsInDoubt() ? appended : page.listOriginalAttempts(range))
+                        .ifPresent(records::add);
             }
             recordsByShard.add(records);
             HistoryReport report = new HistoryReport(shard, recordsByShard.size(), shards.size());

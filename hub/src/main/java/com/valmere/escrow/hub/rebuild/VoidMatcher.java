@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Makes each voided sale count as undone exactly once, when the sale and its voids are on different branches. A branch
  * that lacks the sale accepts its void and undoes nothing, and two branches that have it can both undo it. Blocking;
  * used once.
+ *
+ * <p>A void that found no sale stays as it is, and a derived void undoes the sale, whichever of the two is salvaged first. The
+ * history then has the same operations in either order.
  */
 final class VoidMatcher {
     /** How far a void's recorded time may precede that of its sale on another branch. */
@@ -30,6 +33,9 @@ final class VoidMatcher {
     private final Map<Identity, Operation.Sale> archivedSales = new HashMap<>();
     private final Set<Identity> voidedSales = new HashSet<>();
     private final Set<Identity> undoneSales = new HashSet<>();
+
+    /** The sales that a void among the missing operations undoes, so that they need no derived void. */
+    private final Set<Identity> salesWithMissingVoid = new HashSet<>();
 
     private VoidMatcher() {}
 
@@ -51,6 +57,9 @@ final class VoidMatcher {
             firstTimeMs = Math.min(firstTimeMs, missing.recordedAtMs());
             if (missing.request().operation() instanceof Operation.VoidSale voidSale) {
                 originals.add(voidSale.original());
+                if (missing.voidedSale() != null) {
+                    salesWithMissingVoid.add(voidSale.original());
+                }
             } else {
                 sales.add(missing.request().identity());
             }
@@ -76,20 +85,31 @@ final class VoidMatcher {
     private Stream<RecordedOperation> matchOperation(RecordedOperation missing) {
         TillRequest request = missing.request();
         if (request.operation() instanceof Operation.VoidSale(Identity original)) {
-            Operation.Sale sale = missing.voidedSale() == null ? archivedSales.get(original) : missing.voidedSale();
+            if (missing.voidedSale() != null) {
+                return Stream.of(undoneSales.add(original) ? missing : createVoid(missing, request, null));
+            }
             voidedSales.add(original);
-            return Stream.of(createVoid(missing, request, sale != null && undoneSales.add(original) ? sale : null));
+            return appendDerivedVoid(missing, original);
         }
         if (request.operation() instanceof Operation.Sale sale) {
-            Identity identity = request.identity();
-            archivedSales.put(identity, sale);
-            if (voidedSales.contains(identity) && undoneSales.add(identity)) {
-                TillRequest voidRequest =
-                        new TillRequest(deriveVoidIdentity(identity), new Operation.VoidSale(identity), null, null);
-                return Stream.of(missing, createVoid(missing, voidRequest, sale));
-            }
+            archivedSales.put(request.identity(), sale);
+            return appendDerivedVoid(missing, request.identity());
         }
         return Stream.of(missing);
+    }
+
+    /** Returns {@code cause}, and then a void that undoes the sale, if that is both known and voided, but not yet undone. */
+    private Stream<RecordedOperation> appendDerivedVoid(RecordedOperation cause, Identity saleIdentity) {
+        Operation.Sale sale = archivedSales.get(saleIdentity);
+        if (sale == null
+                || !voidedSales.contains(saleIdentity)
+                || salesWithMissingVoid.contains(saleIdentity)
+                || !undoneSales.add(saleIdentity)) {
+            return Stream.of(cause);
+        }
+        TillRequest request =
+                new TillRequest(deriveVoidIdentity(saleIdentity), new Operation.VoidSale(saleIdentity), null, null);
+        return Stream.of(cause, createVoid(cause, request, sale));
     }
 
     private static RecordedOperation createVoid(

@@ -35,6 +35,7 @@ public final class EventLog {
 
     private final LogFiles files;
     private final Tills tills;
+    private final RecentConflicts conflicts;
     private final List<SegmentSummary> sealedSegments;
     private final List<FilePrefix> expiredFiles = new ArrayList<>();
     private ActiveSegment activeSegment;
@@ -48,6 +49,7 @@ public final class EventLog {
     public EventLog(LogFiles files, LogSnapshot snapshot) throws IOException {
         this.files = files;
         this.tills = new Tills(snapshot);
+        this.conflicts = new RecentConflicts(snapshot.getConflictHashesList());
         this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
         this.forkedPosition = snapshot.getForkedPosition();
@@ -100,6 +102,10 @@ public final class EventLog {
     /** Returns the latest accepted void or return of {@code original}. */
     public @Nullable LogRecord findLastReversal(Identity original) {
         return findRecord(original, StreamKind.REVERSALS);
+    }
+
+    public RecentConflicts getConflicts() {
+        return conflicts;
     }
 
     /** Returns whether the sequence is at or below the highest one of its till whose outcome has expired. */
@@ -208,12 +214,14 @@ public final class EventLog {
         List<SegmentSummary> segments = flushSegments();
         long sinceMs = activeSinceMs;
         long capturedForkedPosition = forkedPosition;
+        List<Long> conflictHashes = conflicts.listHashes();
         Supplier<LogSnapshot.Builder> tillsEncoder = tills.captureSnapshot();
         return () -> tillsEncoder
                 .get()
                 .addAllSegments(segments)
                 .setActiveSinceMs(sinceMs)
                 .setForkedPosition(capturedForkedPosition)
+                .addAllConflictHashes(conflictHashes)
                 .build();
     }
 

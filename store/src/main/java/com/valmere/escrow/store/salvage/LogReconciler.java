@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
@@ -8,6 +9,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.log.EventLog;
+import com.valmere.escrow.store.log.RecentConflicts;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.StoreState;
 import com.valmere.escrow.store.state.StoreStateMachine;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,12 +132,16 @@ public final class LogReconciler {
         }
     }
 
-    /** If another request has its identity, a retry gets {@code idempotency_conflict}, which no log records. */
     private boolean isSettled(StoreCommand request) {
         RequestKey key = RequestKey.of(request);
         EventLog log = getState().getLog();
-        LogRecord reversal = log.findLastReversal(key.identity());
-        return log.findOutcome(key.identity()) != null || (reversal != null && key.isSettledBy(reversal.getOutcome()));
+        RecentConflicts conflicts = log.getConflicts();
+        LogRecord outcome = log.findOutcome(key.identity());
+        // Version 1 would not record the conflict of the till's retry.
+        return (outcome != null && request.getFormatVersion() <= FormatVersion.V1)
+                || conflicts.hasRequest(key.identity(), key.fingerprint())
+                || Stream.concat(Stream.ofNullable(outcome), Stream.ofNullable(log.findLastReversal(key.identity())))
+                        .anyMatch(record -> key.isSettledBy(record.getOutcome(), !conflicts.isFull()));
     }
 
     /** A late count would replace a newer stock record, and item keys are valid only within one generation. */
@@ -184,6 +191,7 @@ public final class LogReconciler {
                     .setRequest(request.getAttempt().getRequest())
                     .setFingerprint(request.getAttempt().getFingerprint())
                     .setIsSpeculative(true)
+                    .setOriginalTimeMs(RequestsInDoubt.getOriginalTimeMs(request))
                     .build();
             return sender.apply(attempt).thenAccept(response -> {
                 if (HttpResponse.isRetryable(response.status())) {

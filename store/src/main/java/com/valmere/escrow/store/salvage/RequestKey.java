@@ -1,6 +1,8 @@
 package com.valmere.escrow.store.salvage;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.store.log.RecentConflicts;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.wire.Attempt;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -27,13 +29,19 @@ public record RequestKey(Identity identity, long fingerprint, long wallTimeMs) {
 
     /**
      * Returns whether {@code outcome}, of any branch, ends the doubt about this request. A till repeats a request only if it
-     * has no answer, so it then acts on the later outcome. A void that found no sale leaves nothing to book. An earlier
-     * request with this identity made this one a conflict, whereas a later one may have reused the identity after a rollback.
+     * has no answer, so it then acts on the later outcome. A void that found no sale leaves nothing to book.
+     *
+     * <p>Another request with this identity settles nothing, because the till may have reused it after a rollback. Only
+     * {@link RecentConflicts} shows that it made this one a conflict.
+     *
+     * @param areConflictsKnown false if that set may lack this request, which then counts as a conflict with an earlier outcome
      */
-    boolean isSettledBy(Outcome outcome) {
+    boolean isSettledBy(Outcome outcome, boolean areConflictsKnown) {
         EncodedRequest request = outcome.getRequest();
         if (RequestCodec.getIdentity(request).equals(identity)) {
-            return outcome.getFingerprint() == fingerprint || outcome.getRecordedAtMs() <= wallTimeMs;
+            // Version 1 records no conflicts.
+            boolean isEstimated = !areConflictsKnown || outcome.getFormatVersion() <= FormatVersion.V1;
+            return outcome.getFingerprint() == fingerprint || (isEstimated && outcome.getRecordedAtMs() <= wallTimeMs);
         }
         return request.getType() == EncodedRequest.Type.TYPE_VOID
                 && !outcome.hasRefusal()

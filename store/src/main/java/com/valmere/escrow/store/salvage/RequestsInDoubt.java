@@ -71,13 +71,20 @@ public final class RequestsInDoubt {
             TillRequest request =
                     RequestCodec.decodeRequest(command.getAttempt().getRequest());
             encoder.add(new RecordedOperation(
-                    encoder.getLastPosition() + 1, command.getWallTimeMs(), Mode.PARTITIONED, request, null));
+                    encoder.getLastPosition() + 1, getOriginalTimeMs(command), Mode.PARTITIONED, request, null));
         }
         LogPage page = LogPage.newBuilder()
                 .setBlock(encoder.finish(requests.size()).getBytes())
                 .setIsInDoubt(true)
                 .build();
         return Base64.getEncoder().encodeToString(page.toByteArray());
+    }
+
+    /** Returns the time of the till's own attempt, also if {@code command} is a node's retry of it. */
+    static long getOriginalTimeMs(StoreCommand command) {
+        return command.getAttempt().getIsSpeculative()
+                ? command.getAttempt().getOriginalTimeMs()
+                : command.getWallTimeMs();
     }
 
     /** A hub decides a signup or a gift-card issue, in a later entry, and its ledger then has the result. */

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.wire.Divergence;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.store.log.LogReader;
+import com.valmere.escrow.store.log.RecentConflicts;
 import com.valmere.escrow.store.log.RequestCodec;
 import com.valmere.escrow.store.state.Catalog;
 import com.valmere.escrow.store.state.StoreState;
@@ -41,6 +42,7 @@ public final class SurvivingLog implements SalvageSource {
     private final LongFunction<Optional<String>> skuOfKey;
     private final Divergence divergence;
     private final long confirmedPosition;
+    private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
 
     /** Call it on the thread that owns {@code state}. */
@@ -57,6 +59,7 @@ public final class SurvivingLog implements SalvageSource {
         this.confirmedPosition = state == null
                 ? 0
                 : Math.max(state.getArchivedPosition(), state.getRestartPoint().getPosition());
+        this.conflicts = state == null ? null : state.getLog().getConflicts().createCopy();
         this.doubts = doubts;
     }
 
@@ -66,6 +69,7 @@ public final class SurvivingLog implements SalvageSource {
         this.skuOfKey = original.skuOfKey;
         this.divergence = original.divergence;
         this.confirmedPosition = original.confirmedPosition;
+        this.conflicts = original.conflicts;
         this.doubts = doubts;
     }
 
@@ -93,11 +97,18 @@ public final class SurvivingLog implements SalvageSource {
         Map<Identity, List<RequestKey>> requestsByIdentity =
                 requests.stream().collect(Collectors.groupingBy(RequestKey::identity));
         Set<RequestKey> settled = new LinkedHashSet<>();
+        requests.stream()
+                .filter(key -> conflicts != null && conflicts.hasRequest(key.identity(), key.fingerprint()))
+                .forEach(settled::add);
+        // The state of a damaged log may precede its last events.
+        boolean areConflictsKnown = conflicts != null
+                && !conflicts.isFull()
+                && doubts.damagedParts().isEmpty();
         reader.forEachRecord(record -> {
             EncodedRequest request = record.getOutcome().getRequest();
             Stream.of(RequestCodec.getIdentity(request), RequestCodec.getOriginalIdentity(request))
                     .flatMap(identity -> requestsByIdentity.getOrDefault(identity, List.of()).stream())
-                    .filter(key -> key.isSettledBy(record.getOutcome()))
+                    .filter(key -> key.isSettledBy(record.getOutcome(), areConflictsKnown))
                     .forEach(settled::add);
         });
         return List.copyOf(settled);
@@ -123,6 +134,10 @@ public final class SurvivingLog implements SalvageSource {
         LogPage.Builder page = LogPage.newBuilder()
                 .setBlock(encoder.finish(lastPosition).getBytes())
                 .addAllStamps(readStamps(stampPositions));
+        records.stream()
+                .filter(record -> record.getOutcome().getOriginalTimeMs() != 0)
+                .forEach(record -> page.putOriginalTimeMsByPosition(
+                        record.getPosition(), record.getOutcome().getOriginalTimeMs()));
         for (long key : itemKeys) {
             skuOfKey.apply(key).ifPresent(sku -> page.addItemKeys(key).addSkus(sku));
         }

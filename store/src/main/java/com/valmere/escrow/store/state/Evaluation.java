@@ -39,11 +39,18 @@ final class Evaluation {
         this.request = attempt.getRequest();
         this.identity = RequestCodec.getIdentity(request);
         this.mode = state.getMode();
-        this.outcome = state.createOutcome(request).setFingerprint(attempt.getFingerprint());
+        this.outcome = state.createOutcome(request)
+                .setFingerprint(attempt.getFingerprint())
+                .setOriginalTimeMs(attempt.getOriginalTimeMs());
     }
 
     Result applyAttempt() {
         Result earlierResult = findEarlierResult();
+        if (earlierResult == Result.Rejected.IDEMPOTENCY_CONFLICT
+                && state.isUpgraded()
+                && !attempt.getIsSpeculative()) {
+            state.getLog().getConflicts().addRequest(identity, attempt.getFingerprint());
+        }
         if (earlierResult != null) {
             return earlierResult;
         }

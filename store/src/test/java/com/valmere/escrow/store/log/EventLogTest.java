@@ -154,6 +154,25 @@ class EventLogTest {
         }
     }
 
+    @Test
+    void aRestoredLogEvictsItsOldestConflictFirst() throws IOException {
+        EventLog log = openLog(disk, 40, LogSnapshot.getDefaultInstance());
+        Identity identity = new Identity("7", 1);
+        for (int fingerprint = 1; fingerprint <= RecentConflicts.MAX_REQUEST_COUNT; fingerprint++) {
+            assertThat(log.getConflicts().isFull()).isFalse();
+            log.getConflicts().addRequest(identity, fingerprint);
+        }
+
+        RecentConflicts restored =
+                openLog(disk, 40, log.captureSnapshot().get()).getConflicts();
+        restored.addRequest(identity, 0);
+
+        assertThat(restored.isFull()).isTrue();
+        assertThat(List.of(0, 1, 2))
+                .filteredOn(fingerprint -> restored.hasRequest(identity, fingerprint))
+                .containsExactly(0, 2);
+    }
+
     private static EventLog openLog(SimulatedDisk disk, int segmentEntryCount, LogSnapshot snapshot)
             throws IOException {
         return new EventLog(new LogFiles(disk, new LogSettings(segmentEntryCount, RETENTION_MS), _ -> {}), snapshot);

@@ -22,13 +22,22 @@ class DamagedLogTest extends SalvageFixture {
     @Test
     void aLogThatTheGroupContinuesIsDeletedWithoutAnOperator() throws IOException {
         sellThreeTimes();
-        simulator.getHost(DAMAGED_NODE).losePower();
-        damageText(simulator.getHost(DAMAGED_NODE).getDisk(), RaftLog.DIRECTORY, REFERENCE);
-
-        cluster.startNode(DAMAGED_NODE);
-        simulator.runUntil(() -> !listPreservedFiles(DAMAGED_NODE).isEmpty());
+        restartDamagedNode();
 
         assertThat(listFindings()).isEmpty();
+        assertRecovered(111);
+        assertThat(listPreservedFiles(DAMAGED_NODE)).isEmpty();
+    }
+
+    @Test
+    void aConflictAfterTheClockWasSetBackNeedsNoSalvage() throws IOException {
+        sellThreeTimes();
+        shiftWallClocks(STORE_NODES, -1);
+        lastSequence--;
+        assertThat(client.awaitAnswer(createSale(5)).status()).isEqualTo(422);
+        simulator.runFor(50);
+        restartDamagedNode();
+
         assertRecovered(111);
         assertThat(listPreservedFiles(DAMAGED_NODE)).isEmpty();
     }
@@ -64,6 +73,13 @@ class DamagedLogTest extends SalvageFixture {
         assertRecovered(1_111);
         assertThat(listPreservedFiles(DAMAGED_NODE)).isEmpty();
         assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("damaged");
+    }
+
+    private void restartDamagedNode() throws IOException {
+        simulator.getHost(DAMAGED_NODE).losePower();
+        damageText(simulator.getHost(DAMAGED_NODE).getDisk(), RaftLog.DIRECTORY, REFERENCE);
+        cluster.startNode(DAMAGED_NODE);
+        simulator.runUntil(() -> !listPreservedFiles(DAMAGED_NODE).isEmpty());
     }
 
     private void sellThreeTimes() {

@@ -27,7 +27,7 @@ class SalvageAfterRestoreTest extends SalvageFixture {
     }
 
     @Test
-    void aVoidFindsItsSaleOnTheFoundDiskOfAnEarlierBranch() throws IOException {
+    void aVoidOfASaleOnAnEarlierBranchKeepsItsFeedIds() throws IOException {
         Map<NodeId, SimulatedDisk> hubBackups = createBackups(listHubNodes());
         List<StoppedLog> foundLogs = new ArrayList<>();
         forkStore(
@@ -45,7 +45,8 @@ class SalvageAfterRestoreTest extends SalvageFixture {
 
         assertRecovered(0);
         assertThat(callHub("GET", "/v1/feed?sources=1", null).findValuesAsString("id"))
-                .hasSize(2)
+                .as("the sale, the void that found none, and the derived void")
+                .hasSize(3)
                 .isEqualTo(feedIds);
     }
 

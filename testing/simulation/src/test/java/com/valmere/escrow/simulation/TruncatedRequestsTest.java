@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node returns with a sale in its Raft log that its group lacks, and whose commit it has not recorded. */
@@ -108,13 +109,76 @@ class TruncatedRequestsTest extends SalvageFixture {
             reports.heal();
         }
         restartLeader();
-        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
-                .isEqualTo(STOCK + 70);
+        assertThat(getAppleStock()).isEqualTo(STOCK + 70);
         assertThat(listFindings()).anyMatch(finding -> finding.contains("may have been acknowledged"));
 
         salvageStore();
 
         assertRecovered(isOtherBranchArchived ? 10 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "10, false", "10, true"})
+    void aMergedDeliveryThatTheNodeRetriesDuringACutCountsOnce(long soldQuantity, boolean isRetryArchived) {
+        SimulatedNetwork.Cut uploads = blockUploads();
+        forkAtAcknowledgement(createWrite(1, "/v1/deliveries", Map.of("lines", createLines(70))), leader);
+        SimulatedNetwork.Cut reports = blockReports();
+        if (isRetryArchived) {
+            uploads.heal();
+        }
+        if (soldQuantity > 0) {
+            client.await(createSale(soldQuantity));
+        }
+        restartLeader();
+        assertThat(listPreservedFiles(leader.getId())).isEmpty();
+        assertThat(getAppleStock()).isEqualTo(STOCK + 70);
+        uploads.heal();
+        reports.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listFindings()).containsExactly("store 1 runs from an old copy of its disks");
+
+        salvageStore();
+
+        assertThat(getAppleStock()).isEqualTo(STOCK + 70 - soldQuantity);
+        assertRecovered(soldQuantity);
+        salvageStore();
+        assertRecovered(soldQuantity);
+    }
+
+    @Test
+    void aSaleWhoseIdentityTheTillReusesFailsTheAuditUntilItIsSalvaged() {
+        forkAtAcknowledgement(createSale(1), leader);
+        lastSequence--;
+        sellItems(1, 10);
+        restartLeader();
+
+        salvageTruncatedRequest();
+
+        assertThat(listArchivedSequences()).containsExactly(1L, 1L);
+        assertBalances(11);
+    }
+
+    @Test
+    void aConflictThatTheTillGetsLaterEndsTheDoubt() {
+        Request sale = appendConflictingSale();
+        restartLeader();
+        assertThat(listFindings()).hasSize(1);
+
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(422);
+
+        assertRecovered(10);
+    }
+
+    @Test
+    void aSalvageOmitsARequestWhoseTillGotAConflict() throws IOException {
+        Request sale = appendConflictingSale();
+        restartLeader();
+        leader.crash();
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(422);
+
+        rebuildStore(copyLogs());
+
+        assertRecovered(10);
     }
 
     @Test
@@ -156,9 +220,7 @@ class TruncatedRequestsTest extends SalvageFixture {
 
     @Test
     void aRequestThatConflictsWithItsIdentitysOutcomeNeedsNoSalvage() {
-        Request sale = appendSaleWithoutCommit();
-        lastSequence--;
-        sellItems(1, 10);
+        Request sale = appendConflictingSale();
         assertThat(client.awaitAnswer(sale).status()).isEqualTo(422);
 
         restartLeader();
@@ -235,6 +297,18 @@ class TruncatedRequestsTest extends SalvageFixture {
         simulator.getNetwork().resetConnections(leader.getId());
         cut.heal();
         return sale;
+    }
+
+    /** Like {@link #appendSaleWithoutCommit}, and the group then accepts a sale of 10 units under the same identity. */
+    private Request appendConflictingSale() {
+        Request sale = appendSaleWithoutCommit();
+        lastSequence--;
+        sellItems(1, 10);
+        return sale;
+    }
+
+    private long getAppleStock() {
+        return callHub("GET", "/v1/items/apple", null).get("on_hand").asLong();
     }
 
     private void restartLeader() {
