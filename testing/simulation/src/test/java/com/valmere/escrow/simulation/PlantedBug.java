@@ -1,9 +1,11 @@
 package com.valmere.escrow.simulation;
 
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.store.state.Session;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,7 +78,7 @@ enum PlantedBug {
     private CodeTransform createTransform() {
         return switch (this) {
             case NO_EPOCH_FENCE -> prependCode(this::emitEpochOverride);
-            case NO_CURSOR_CHECK -> prependCode(code -> code.iconst_1().ireturn());
+            case NO_CURSOR_CHECK -> prependCode(PlantedBug::emitEndCheck);
             case NO_OVERSELL_LIMIT ->
                 prependCode(code -> code.loadConstant((long) Integer.MAX_VALUE).lreturn());
             case NO_SETTLEMENT_WAIT -> prependCode(code -> code.iconst_0().ireturn());
@@ -117,6 +119,20 @@ enum PlantedBug {
                 code.with(element);
             }
         };
+    }
+
+    /** Emits {@code return PlantedLedgerCode.reachesCursor(report, session)}. */
+    private static void emitEndCheck(CodeBuilder code) {
+        code.aload(code.parameterSlot(0))
+                .aload(code.parameterSlot(1))
+                .invokestatic(
+                        ClassDesc.of(PROJECT_PACKAGE + "hub.ledger.PlantedLedgerCode"),
+                        "reachesCursor",
+                        MethodTypeDesc.of(
+                                CD_boolean,
+                                ClassDesc.of(Report.class.getName()),
+                                ClassDesc.of(PROJECT_PACKAGE + "hub.ledger.session.Session")))
+                .ireturn();
     }
 
     /** Emits {@code PlantedLedgerCode.renewStandby(item, session, sum)}. */

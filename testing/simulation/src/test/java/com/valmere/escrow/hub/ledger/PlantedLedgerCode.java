@@ -3,10 +3,16 @@ package com.valmere.escrow.hub.ledger;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.Report;
 
 /** Code that a planted bug inserts into the ledger. It is in this package because it needs the ledger's internals. */
 public final class PlantedLedgerCode {
     private PlantedLedgerCode() {}
+
+    /** Ignores the start. A report that ends before the cursor would halt the ledger before the model saw its effect. */
+    public static boolean reachesCursor(Report report, Session session) {
+        return report.getEndPosition() >= session.getCursor();
+    }
 
     /** Gives a store back the standby units that it spent in a cut, regardless of the oversell limit. */
     public static void renewStandby(Item item, Session session, KeySum sum) {
