@@ -128,3 +128,55 @@ The merge remains six times slower than the prototype. A miss to memory took 15 
 
 The branch-free prefetch shows that the memory system, not the code, limits the first row; only smaller rows would shorten it. A separate inline row of 40 bytes
 for earned points was estimated at a tenth of the merge, for 120 MiB a shard, and not built.
+
+## A storm from end to end
+
+Each row is one storm of `bench hub --stores 1800`, on 8 shards with two 8-core VMs a hub, under a profiler. The VMs' speeds differed by up to a factor of two,
+and each row has several changes, so their gains are not isolated. Only the first and the last were audited.
+
+| Build, cumulative | Balances, s | What the trace showed |
+|---|---|---|
+| Before | 43 | Recoveries lapsed, and 6,011 leases were lost. |
+| The kernel above, [passes by group](allocation.md), and the gateway's new lease renewal | 58; seven shards 14 to 22 | The VMs were saturated. History took 4 cores, the optimizing compiler 1.1 to 2.5, and four ledger loops only 1.1. Every backlog requested full passes. The emulator re-encoded backlogs, and lagged by 2.3 s. |
+| History, snapshots and passes wait for the merges; less inlining | 17 | No lease was lost until a deferred allowance segment was released at 20 s. |
+| Bulk commands are spaced; history waits up to 10 s instead of 6 | 51; most merges 7 to 10 | All deferred snapshots started at once, beside the history. About 11,000 leases were lost. |
+| **Snapshots follow later, with jitter; background threads have a lower priority** | 20; six shards within 11 | No lease was lost in the storm. Some were lost 45 s after the heal, during the audit and the release of allowances; the cause was not traced. |
+
+Deferring work moved its stall twice, until its release was spread too. The last build is not faster than the third, within this noise.
+
+A storm runs code that the calm peak has not compiled. Nodes of the third run had different compiler options:
+
+| Options | The optimizing compiler's CPU in the storm, s a node | The merge's CPU |
+|---|---|---|
+| Defaults | 3 to 11 | |
+| **`FreqInlineSize=120`, `InlineSmallCode=800`** | 1 to 2.5 | The same |
+| And no speculative traps | 0.4 to 0.7 | About 10% more |
+
+Spacing trades the storm's time for the borrows' latency. These are consecutive storms of one shard with `--load-divisor 8` and a VM a hub. A calm borrow took 76 ms.
+
+| Limit on bulk commands' share of the loop | Balances, s | Borrow p50, ms |
+|---|---|---|
+| 0.75, not yet compiled | 6.2 | 96 |
+| None | 5.2 | 124 |
+| **0.75** | 5.7 | 106 |
+| 0.6 | 4.9 | 75 |
+| With the leader killed | 6.9 | 92 |
+
+So a killed leader costs about a second. In a `bench storm` of 6 real stores and 2 shards on one VM, the surviving hubs had the balances after 5.9 s, and the hub whose
+node was killed after 16.6 s. The fixed cost of earlier storms therefore seems to be that node's restart, not the election.
+
+### The distance to the goal
+
+| s a shard | Step |
+|---|---|
+| 0.5 | 6.7 million entries at the prototype's 72 ns |
+| 2.7 | At the ledger's 400 ns |
+| 5 to 6 | With the other stores' reports, replication, spacing and compilation, when a shard has 8 cores to itself |
+| 7 to 11 | When four shards and the tunnels share those cores |
+| 20 | The slowest shard. It needed 14 ms a backlog and was not done when the history started at 10 s; then its loop got only a quarter of a core. |
+
+### Fewer shards
+
+The curve over 1, 2, 4 and 8 shards is [incomplete](../docs/performance.md#a-storm-of-emulated-stores). Version 0.1.0 took 107, 37 and 15 s on 2, 4 and 8 shards, but with 100,000
+plentiful items. Now one shard cannot carry the calm peak. On two, one shard lost leases, and the short fences of those stores starved the staging of backlogs for minutes.
+That starvation is not fixed.
