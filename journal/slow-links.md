@@ -22,7 +22,7 @@ Three more causes of the same kind were found by reading:
   It is now silent only if no answer has come for 1 s.
 - The bulk window's floor of 128 KiB is 4 s at 256 kbit/s. It now shrinks to two chunks on such a link.
 - The allowance table repeats a request after 2 s, so a slow link queues copies of its pages. Directives now overtake
-  them. The copies are still sent.
+  them. The copies were removed [later](fan-out.md).
 
 On real processes, one run each, the store stayed connected in every 200 ms sample and received the whole catalog: 400,000
 products over 3 Mbit/s with 2 shards, and 120,000 over 256 kbit/s with 8.

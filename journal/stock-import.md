@@ -28,7 +28,7 @@ One run each, on 32 cores at a load average near 30 from other work.
 | `import stock` of 800,000 rows into 4 stores, 2 shards and 200,000 items, until the stores hold their slices | 11.6 s |
 | `export stock` of the same | 8.0 s |
 
-The upload has not been run at full size.
+The command's upload has not been run at full size. [The benchmark's has](fan-out.md).
 
 ## The audit
 
