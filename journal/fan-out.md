@@ -50,7 +50,8 @@ Pages were already encoded once and resumable across hubs. Three things were not
 | Counted gaps, and 2,000 products a command | 50 | 0 | 387 | 17.4, 11.0 |
 
 The first two p99s are partly the benchmark's fault: it built its rows on the tills' threads. Unrelated changes lie between the rows too.
-What remains was not traced. A page is one commit of 34 KB, and young collections took up to 26 ms while the catalog grew.
+At the default 33 sales/s, the last build had a p99 of 14.5 ms, against a calm 15.6.
+What remains at 200 was not traced. A page is one commit of 34 KB, and young collections took up to 26 ms while the catalog grew.
 
 Pacing has a price: 400,000 products take at least 16 s, and 4 million 160 s in place of 93. Issuing pages only as a store acknowledges
 them would adapt to each link, but its window alone delays a grant by half a second at 3 Mbit/s. It was not built.
