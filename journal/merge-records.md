@@ -36,8 +36,7 @@ exactly a hole. A till that numbers its requests by the clock makes every sequen
 
 ## Still an estimate
 
-A shard's last reports may never have been archived, and their log may be destroyed. Whether another branch's operation at those positions
-is in the sums is then decided by its time. The operation reaches the history either way, and that store needs a count anyway.
+If the log that a shard merged is destroyed, some operations stay [uncertain](uncertain-operations.md).
 
 ## What the simulation found
 
@@ -54,13 +53,3 @@ The disaster runs gained forked archives, shards from different backups, and pro
 | The merged branch's log was destroyed, and all hubs had a later branch after the conflicting positions. No page covered that part, so it stayed out of the balances. | After an assumption, operations that were recorded after the range's end count as unmerged. |
 | Two rollbacks left three branches in one block, and no hub had exactly the merged one. | The estimate takes operations, not a hub: one is rolled back if another branch has a later one at the same or a lower position. |
 | A shard had merged a lost sale where the history had only refusals. That was no gap, so the audit failed for ever. | A log that continues the history with another event at the range's end makes it one. |
-
-## Open defects
-
-About 1 in 400 disaster seeds still fails.
-
-| Defect | Seeds |
-|---|---|
-| The merged branch's log is destroyed, and every hub has an *earlier* branch's operation after the conflicting positions. It is presumed merged, so it is in the history but not in the balances. A fix must apply the repair's rule for rolled-back operations to the common ones too. | 1 |
-| A balance differed from its history by 2. Not diagnosed. | 1 |
-| An acknowledged gift-card issue on a surviving disk did not reach the history. Both stores had been rolled back. An unverified guess is that the backup has the request's pending event but not its outcome, and that the model takes that for an acceptance. | 2 |

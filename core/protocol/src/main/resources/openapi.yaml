@@ -1548,6 +1548,7 @@ paths:
                           enum:
                             - unmerged_operations
                             - history_gap
+                            - uncertain_operations
                             - excess_return
                             - unlisted_returns
                             - parked_points
@@ -1588,6 +1589,10 @@ paths:
                         restart_position:
                           {type: integer, format: int64, description: The history continues after this position.}
                         is_booked: {type: boolean}
+                        operations:
+                          type: array
+                          description: The till and sequence of each one that balances may include twice or not at all.
+                        is_truncated: {type: boolean, description: The store has more uncertain operations.}
                         recorded_at: {type: string, format: date-time}
         default: {$ref: '#/components/responses/Problem'}
 

@@ -29,6 +29,9 @@ import picocli.CommandLine.Option;
             "      --token-file admin.token --json"
         })
 final class AuditCommand extends BaseCommand {
+    static final String UNCERTAIN_OPERATIONS_TITLE =
+            "The balances may include these operations twice or not at all, because a log is destroyed";
+
     private static final int MAX_PRINTED_LINE_COUNT = 30;
 
     @Mixin
@@ -119,12 +122,16 @@ final class AuditCommand extends BaseCommand {
             getOutput().println("No store's log was examined; that needs --dir.");
         }
         printLines("Logs not examined", report.unexaminedNodes());
+        printLines(UNCERTAIN_OPERATIONS_TITLE, report.uncertainOperations());
         printLines("Not verified", report.unverified());
         printLines("Differences", report.differences());
         if (report.isPassed()) {
             getOutput()
                     .println("Audit passed: no differences."
-                            + describeUnexaminedNodes(report.unexaminedNodes().size()));
+                            + describeUnexaminedNodes(report.unexaminedNodes().size())
+                            + (report.uncertainOperations().isEmpty()
+                                    ? ""
+                                    : " NOT VERIFIED: the effect of the operations listed above."));
         }
     }
 

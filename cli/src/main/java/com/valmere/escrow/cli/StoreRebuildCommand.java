@@ -131,9 +131,15 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
+    /** Books the gaps, and names the operations whose errors the booking may have absorbed. */
     static void recordGapAdjustments(DeploymentClient client, PrintWriter output) {
         if (!Audit.recordGapAdjustments(client.createHubClient())) {
             output.println("No hub could be audited. Run 'escrow audit --book-gaps' later.");
+        }
+        List<String> uncertainOperations = Audit.listUncertainOperations(client.createHubClient());
+        if (!uncertainOperations.isEmpty()) {
+            output.println(AuditCommand.UNCERTAIN_OPERATIONS_TITLE + ":");
+            uncertainOperations.forEach(line -> output.println("  " + line));
         }
     }
 

@@ -52,6 +52,11 @@ public final class Audit {
                         .anyMatch(audit -> audit.error() == null);
     }
 
+    /** Returns a line for each operation that the balances may include twice or not at all, which a booked gap would hide. */
+    public static List<String> listUncertainOperations(HubClient hubs) {
+        return SalvageChecks.listUncertainOperations(hubs);
+    }
+
     /** Audits the hubs, and then replaces older history with a checkpoint. Returns how many operations that drops. */
     public static long pruneHistory(HubClient hubs, int retentionDays) {
         return runJob(hubs.api(), "checkpoints", "retention_days=" + retentionDays)
@@ -116,7 +121,9 @@ public final class Audit {
             differences.addAll(slices.compareStores(hubAudits));
         }
         List<String> unexaminedNodes = new ArrayList<>();
+        List<String> uncertainOperations = new ArrayList<>();
         try {
+            uncertainOperations.addAll(listUncertainOperations(new HubClient(hubs)));
             differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
             if (deployment != null) {
                 for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
@@ -135,7 +142,8 @@ public final class Audit {
                 differences.stream().distinct().toList(),
                 unverified,
                 slices == null ? List.of() : slices.describeSkippedNodes(),
-                unexaminedNodes);
+                unexaminedNodes,
+                uncertainOperations);
     }
 
     private static String describeDifference(HubAudit.Difference difference) {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param unverified what kept a hub's balances from being compared
  * @param skippedStores the stores and store nodes that were not compared, and why
  * @param unexaminedNodes the store nodes whose logs could not be compared with the hubs, because they did not answer
+ * @param uncertainOperations the operations that the balances may include twice or not at all, because their store's log is destroyed
  */
 public record AuditReport(
         Verdict verdict,
@@ -21,7 +22,8 @@ public record AuditReport(
         List<String> differences,
         List<String> unverified,
         List<String> skippedStores,
-        List<String> unexaminedNodes) {
+        List<String> unexaminedNodes,
+        List<String> uncertainOperations) {
 
     /** A store that is selling, cut off or stopped cannot be compared, and does not keep an audit from passing. */
     public enum Verdict {

@@ -8,10 +8,13 @@ import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.hub.audit.HubAudit;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** Finds the acknowledged operations that no hub will get without a salvage. The sums cannot show them. */
 final class SalvageChecks {
@@ -36,13 +39,36 @@ final class SalvageChecks {
                 .toList();
     }
 
+    /** Returns a line for each operation that the balances may include twice or not at all. */
+    static List<String> listUncertainOperations(HubClient hubs) {
+        List<String> lines = new ArrayList<>();
+        streamRecoveryEntries(hubs)
+                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
+                .forEach(entry -> {
+                    String prefix = "store " + entry.required("store").asInt();
+                    entry.required("operations")
+                            .forEach(identity -> lines.add(prefix + ", till "
+                                    + identity.required("till").asString() + ", sequence "
+                                    + identity.required("sequence").asLong()));
+                    if (entry.required("is_truncated").asBoolean()) {
+                        lines.add(prefix + " has more than are listed");
+                    }
+                });
+        return lines;
+    }
+
+    /** These kinds precede all other discrepancies, in this order. */
+    private static Stream<JsonNode> streamRecoveryEntries(HubClient hubs) {
+        return hubs.streamList("/v1/discrepancies?consistency=stale", "discrepancies")
+                .takeWhile(entry -> Set.of("unmerged_operations", "history_gap", "uncertain_operations")
+                        .contains(entry.required("kind").asString()));
+    }
+
     /** Returns what old copies have reported to the hubs, unless a later rebuild has declared their disks lost. */
     static List<String> checkHubs(HubClient hubs) {
         Map<Integer, Instant> reportTimeByStore = new TreeMap<>();
-        // These two kinds come first, in this order.
-        hubs.streamList("/v1/discrepancies?consistency=stale", "discrepancies")
-                .takeWhile(entry -> Set.of("unmerged_operations", "history_gap")
-                        .contains(entry.required("kind").asString()))
+        streamRecoveryEntries(hubs)
+                .filter(entry -> !entry.required("kind").asString().equals("uncertain_operations"))
                 .forEach(entry -> {
                     int store = entry.required("store").asInt();
                     Instant time = Instant.parse(entry.required("recorded_at").asString());

@@ -3,10 +3,13 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A store's history at one moment. Blocking and thread-safe. */
 record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
@@ -43,11 +46,32 @@ record ArchivedHistory(ArchiveStorage storage, List<Extent> extents) {
      * shows that the clock was set back.
      */
     long findLaterBranchStart(MergedRange range, long afterPosition) throws IOException {
+        return findLastPosition(
+                afterPosition,
+                range.getLastPosition(),
+                recorded -> !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()));
+    }
+
+    /** Passes the operations in {@code (afterPosition, lastPosition]} to {@code visitor}, until it returns false. */
+    void scanOperations(long afterPosition, long lastPosition, Predicate<RecordedOperation> visitor)
+            throws IOException {
+        for (Extent extent : selectExtents(afterPosition, lastPosition)) {
+            BlockDecoder decoder = storage.openExtent(extent, 0);
+            for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
+                if (!visitor.test(recorded)) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Returns the position of the last operation in {@code (afterPosition, lastPosition]} that passes {@code filter}, or 0. */
+    long findLastPosition(long afterPosition, long lastPosition, Predicate<RecordedOperation> filter)
+            throws IOException {
         long[] position = {0};
-        for (Extent extent :
-                selectExtents(afterPosition, range.getLastPosition()).reversed()) {
+        for (Extent extent : selectExtents(afterPosition, lastPosition).reversed()) {
             storage.openExtent(extent, 0).forEachRemaining(recorded -> {
-                if (!MergedRanges.isRecordedAfter(range, recorded.recordedAtMs())) {
+                if (filter.test(recorded)) {
                     position[0] = recorded.position();
                 }
             });

@@ -64,6 +64,23 @@ record ForkRepairer(
                 .thenCompose(_ -> repairJoinAfter(logBlock, afterPosition, positions.getLast()));
     }
 
+    /** Records which operations the shards have not merged because all hubs have archived a branch that was rolled back. */
+    CompletableFuture<?> recordRollbacks(int store) {
+        ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, Long.MAX_VALUE));
+        return sessions.readBranches(store)
+                .thenCompose(shards -> Futures.awaitAll(IntStream.range(0, shards.size())
+                        .mapToObj(index -> recordShardRollbacks(index + 1, shards.get(index), history))));
+    }
+
+    private CompletableFuture<Void> recordShardRollbacks(int shard, MergedBranches branches, ArchivedHistory history) {
+        return sessions.readRecords(shard, branches)
+                .thenCompose(records -> context.loop()
+                        .runInBackground(
+                                () -> ReportedTerms.createAssumptions(branches, new MergeExceptions(records), history)))
+                .thenCompose(assumptions -> sessions.appendRecords(
+                        shard, branches, assumptions.stream().map(List::of).toList()));
+    }
+
     private CompletableFuture<Void> repairJoinAfter(Block logBlock, long afterPosition, long lastPosition) {
         if (afterPosition >= lastPosition) {
             return CompletableFuture.completedFuture(null);

@@ -127,7 +127,8 @@ final class ForkedRange {
                 .flatMap(List::stream)
                 .distinct()
                 .filter(recorded -> isInRange(range, recorded.position())
-                        && !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs()))
+                        && !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs())
+                        && !ReportedTerms.isRolledBack(range, recorded))
                 .sorted(Comparator.comparingLong(RecordedOperation::position)
                         .thenComparingLong(recorded -> -recorded.recordedAtMs()))
                 .toList();
@@ -142,7 +143,8 @@ final class ForkedRange {
         }
         return merged.isEmpty()
                 ? branches.getFirst().stream()
-                        .filter(recorded -> recorded.position() <= laterBranchStart)
+                        .filter(recorded ->
+                                recorded.position() <= laterBranchStart && !ReportedTerms.isRolledBack(range, recorded))
                         .toList()
                 : merged;
     }

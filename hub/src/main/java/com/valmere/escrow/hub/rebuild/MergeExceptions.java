@@ -61,6 +61,12 @@ final class MergeExceptions {
     private boolean hasUncommittedChanges;
     private boolean hasUncommittedDeletions;
 
+    MergeExceptions(List<MergeRecord> records) throws MalformedBlockException {
+        for (MergeRecord record : records) {
+            applyRecord(record);
+        }
+    }
+
     void applyRecord(MergeRecord record) throws MalformedBlockException {
         switch (record.getKindCase()) {
             case PROVEN -> addProven(record.getProven());
@@ -124,7 +130,7 @@ final class MergeExceptions {
                 && !known.getValue().identities().mayContain(identity);
     }
 
-    private boolean hasEntry(long position) {
+    boolean hasEntry(long position) {
         return provenByPosition.containsKey(position) || assumedByPosition.containsKey(position);
     }
 
@@ -150,6 +156,11 @@ final class MergeExceptions {
 
     boolean isProven(long afterPosition, long lastPosition) {
         return provenRanges.containsRange(afterPosition, lastPosition);
+    }
+
+    /** Returns whether the merged log has proven the gap of {@code range}, or its last position if it has no gap. */
+    boolean isGapFilled(MergedRange range) {
+        return isProven(Math.min(range.getArchivedPosition(), range.getLastPosition() - 1), range.getLastPosition());
     }
 
     Map<Long, RecordedOperation> getSupersededOperations() {

@@ -53,6 +53,7 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                         page.operations().stream()
                                 .filter(recorded -> !MergedRanges.isRecordedAfter(range, recorded.recordedAtMs())),
                         comparison.getArchivedInRange().stream().filter(recorded -> recorded.position() <= branchStart))
+                .filter(recorded -> !ReportedTerms.isRolledBack(range, recorded))
                 .toList();
         return Optional.of(listDifferences(startPosition, merged))
                 .filter(differences -> differences.getPositionsCount() > 0)

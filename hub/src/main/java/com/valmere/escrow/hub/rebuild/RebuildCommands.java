@@ -85,6 +85,10 @@ final class RebuildCommands {
             RebuildStore.Builder command = RebuildStore.newBuilder()
                     .setRestartPoint(fullRestartPoint)
                     .setHasOtherBranch(otherBranchIndexes.get(index));
+            // The merge that closes the history precedes the logs' proofs.
+            if (shards.get(index).hasUnusedRebuild() && !shards.get(index).getIsVersion1()) {
+                command.setUncertainIdentities(reconcilers.get(index).findUncertainIdentities());
+            }
             results.add(reconcilers.get(index).finishRebuild(command, mergedHistory, identities));
         }
         return results;

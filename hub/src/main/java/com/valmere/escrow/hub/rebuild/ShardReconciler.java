@@ -9,6 +9,7 @@ import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.hub.wire.UncertainIdentities;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.EventStamp;
@@ -29,7 +30,7 @@ import java.util.TreeMap;
  */
 final class ShardReconciler {
     /** About 300 kB of a command. */
-    private static final int MAX_PART_ENTRY_COUNT = 32_768;
+    static final int MAX_PART_ENTRY_COUNT = 32_768;
 
     /** The shard must have the {@code parts}, in order, before the {@code command}. */
     record Result(List<MergeRecord> parts, RebuildStore command) {}
@@ -38,7 +39,7 @@ final class ShardReconciler {
     private final ArchivedHistory history;
     private final HistoryReport report;
     private final CountReplay counts;
-    private final MergeExceptions exceptions = new MergeExceptions();
+    private final MergeExceptions exceptions;
     private final NavigableMap<Long, MergedRange> rangeByLastPosition = new TreeMap<>();
 
     /** What the reports of the generation that now ends have covered. It may be empty. */
@@ -70,9 +71,7 @@ final class ShardReconciler {
         this.history = history;
         this.report = report;
         this.counts = counts;
-        for (MergeRecord record : records) {
-            exceptions.applyRecord(record);
-        }
+        exceptions = new MergeExceptions(records);
         unmatchedCounts = exceptions.countOperations();
         isHistoryChanged = !exceptions.hasUncommittedDeletions() && detectHistoryChange(digests);
         if (isHistoryChanged) {
@@ -155,7 +154,7 @@ final class ShardReconciler {
             return new Result(List.of(), command.clearHasOtherBranch().build());
         }
         rangeByLastPosition.values().stream()
-                .filter(this::isGapFilled)
+                .filter(exceptions::isGapFilled)
                 .forEach(range -> command.addFilledGapPositions(range.getLastPosition()));
 
         command.addRecordsBuilder()
@@ -190,6 +189,15 @@ final class ShardReconciler {
                                 MergeRecord.newBuilder().setCountChanges(part).build())
                         .toList(),
                 command.build());
+    }
+
+    /** Must precede {@link #finishRebuild}, which adds the ranges that this rebuild itself merges. */
+    UncertainIdentities findUncertainIdentities() throws IOException {
+        UncertaintyScanner scanner = new UncertaintyScanner(shard, history, exceptions);
+        for (MergedRange range : rangeByLastPosition.values()) {
+            scanner.scanRange(range, lostRanges.contains(range));
+        }
+        return scanner.buildIdentities();
     }
 
     /** Must follow the last {@link #reconcileOperation}, which has matched those that the history has after all. */
@@ -247,6 +255,7 @@ final class ShardReconciler {
                 .setAfterPosition(afterPosition)
                 .setLastPosition(cursor)
                 .setLastOperation(lastOperation)
+                .addAllTerms(shard.getTermsList())
                 .setArchivedPosition(Math.clamp(generationEnd, afterPosition, cursor));
         if (shard.getCursorEvent().getPosition() == cursor) {
             range.setLastEvent(shard.getCursorEvent());
@@ -284,10 +293,5 @@ final class ShardReconciler {
             parts.add(CountChanges.newBuilder());
         }
         parts.getLast().addFingerprints(fingerprint).addChanges(change);
-    }
-
-    private boolean isGapFilled(MergedRange range) {
-        return exceptions.isProven(
-                Math.min(range.getArchivedPosition(), range.getLastPosition() - 1), range.getLastPosition());
     }
 }

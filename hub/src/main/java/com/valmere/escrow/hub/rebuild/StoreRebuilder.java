@@ -43,10 +43,11 @@ record StoreRebuilder(
         });
     }
 
-    private CompletableFuture<Void> repairForksIfClosed(int store, List<MergedBranches> shards) {
+    private CompletableFuture<?> repairForksIfClosed(int store, List<MergedBranches> shards) {
         return PageSalvager.isMerged(shards) && shards.stream().noneMatch(MergedBranches::getIsVersion1)
                 ? readAgreedPosition(store)
                         .thenCompose(archivedPosition -> forks.repairRange(store, 0, archivedPosition))
+                        .thenCompose(_ -> forks.recordRollbacks(store))
                 : CompletableFuture.completedFuture(null);
     }
 

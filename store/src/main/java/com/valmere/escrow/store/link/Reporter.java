@@ -5,6 +5,7 @@ import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
+import com.valmere.escrow.protocol.wire.TermStart;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
@@ -44,7 +45,7 @@ final class Reporter {
     private final SlowGatewayDetector slowGatewayDetector;
     private final BacklogSummarizer summarizer;
     private final List<ReportStream> streams;
-    private final long initialPosition;
+    private final TermStart termStart;
     private boolean isFlushScheduled;
     private long tickCount;
     private long archivedPosition;
@@ -61,7 +62,10 @@ final class Reporter {
                 context, committer::isStopped, borrows::hasWaitingSale, gateways, resources.relay()::relayReports);
         this.slowGatewayDetector = new SlowGatewayDetector(context.loop(), resources);
         this.summarizer = resources.summarizer();
-        this.initialPosition = state.getLog().getPosition();
+        this.termStart = TermStart.newBuilder()
+                .setPosition(state.getLog().getPosition())
+                .setTimeMs(context.loop().getWallTimeMs())
+                .build();
         this.streams = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new ReportStream(shard, state.getSession(shard)))
                 .toList();
@@ -266,7 +270,7 @@ final class Reporter {
             if (!session.isRetired()) {
                 return logPosition;
             }
-            long retirementPosition = session.getRetirementPosition().orElse(initialPosition);
+            long retirementPosition = session.getRetirementPosition().orElse(termStart.getPosition());
             position = Math.max(position, Math.max(retirementPosition, stream.window.getNextStartPosition()));
         }
         return Math.min(position, logPosition);
@@ -385,6 +389,10 @@ final class Reporter {
         }
         StoreMessage.Builder message = StoreMessage.newBuilder();
         for (Report.Builder builder : reports) {
+            if (builder.getStartPosition() <= termStart.getPosition()
+                    && builder.getEndPosition() > builder.getStartPosition()) {
+                builder.setTermStart(termStart);
+            }
             Report report =
                     builder.setSendTimeMs(context.loop().getMonotonicTimeMs()).build();
             getWindow(report.getShard()).trackReport(report);

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.session;
 
+import com.valmere.escrow.hub.wire.ReportedTerm;
 import com.valmere.escrow.hub.wire.SessionImage;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.Report;
@@ -9,7 +10,10 @@ import java.util.function.LongConsumer;
 
 /** How far a shard has merged one store's events, and the reports after that position that it has staged. */
 public final class ReportCursor {
+    private static final int MAX_TERM_COUNT = 16;
+
     private final List<Report> stagedReports = new ArrayList<>();
+    private final List<ReportedTerm> terms = new ArrayList<>();
     private final LongConsumer sizeListener;
     private long mergedPosition;
     private long position;
@@ -42,6 +46,11 @@ public final class ReportCursor {
                 .build();
     }
 
+    /** Returns the latest terms of the store's current generation, oldest first. */
+    public List<ReportedTerm> getTerms() {
+        return List.copyOf(terms);
+    }
+
     List<Report> getStagedReports() {
         return stagedReports;
     }
@@ -60,12 +69,36 @@ public final class ReportCursor {
                     "a report ends at " + report.getEndPosition() + ", before the cursor " + position);
         }
         if (report.getEndPosition() > position) {
+            updateTerms(report);
             position = report.getEndPosition();
             fingerprint = report.getEndFingerprint();
             recordedAtMs = report.getEndTimeMs();
         }
         stagedReports.add(report);
         sizeListener.accept(ShardQuota.getStagedSizeBytes(List.of(report)));
+    }
+
+    private void updateTerms(Report report) {
+        if (!Generations.isSameGeneration(position, report.getEndPosition())) {
+            terms.clear();
+        } else if (report.hasTermStart()
+                && (terms.isEmpty() || !terms.getLast().getStart().equals(report.getTermStart()))) {
+            ReportedTerm.Builder term = ReportedTerm.newBuilder().setPreviousEvent(getEvent());
+            // The copy drops unknown fields, which no quota would count.
+            term.getStartBuilder()
+                    .setPosition(report.getTermStart().getPosition())
+                    .setTimeMs(report.getTermStart().getTimeMs());
+            terms.add(term.build());
+            if (terms.size() > MAX_TERM_COUNT) {
+                // The oldest term's positions become a backlog of the next term, so they stay unconfirmed.
+                EventStamp previousEvent = terms.removeFirst().getPreviousEvent();
+                terms.set(
+                        0,
+                        terms.getFirst().toBuilder()
+                                .setPreviousEvent(previousEvent)
+                                .build());
+            }
+        }
     }
 
     List<Report> takeStagedReports() {
@@ -77,7 +110,10 @@ public final class ReportCursor {
     }
 
     void saveTo(SessionImage.Builder image) {
-        image.setCursorFingerprint(fingerprint).setCursorTimeMs(recordedAtMs).addAllStagedReports(stagedReports);
+        image.setCursorFingerprint(fingerprint)
+                .setCursorTimeMs(recordedAtMs)
+                .addAllStagedReports(stagedReports)
+                .addAllTerms(terms);
     }
 
     void restoreFrom(SessionImage image) {
@@ -85,6 +121,7 @@ public final class ReportCursor {
         position = image.getView().getCursor();
         fingerprint = image.getCursorFingerprint();
         recordedAtMs = image.getCursorTimeMs();
+        terms.addAll(image.getTermsList());
         stagedReports.addAll(image.getStagedReportsList());
         sizeListener.accept(ShardQuota.getStagedSizeBytes(stagedReports));
     }

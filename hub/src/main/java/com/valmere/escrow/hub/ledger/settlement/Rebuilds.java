@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.StoreRebuild;
+import com.valmere.escrow.hub.wire.UncertainIdentities;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -117,8 +118,20 @@ public final class Rebuilds {
             mergedHistories.appendRecords(report.getStore(), command.getRecordsList());
             updateGaps(builder, command);
         }
+        if (command.hasUncertainIdentities()) {
+            replaceUncertainIdentities(builder, report.getStore(), command.getUncertainIdentities());
+        }
         image = builder.build();
         return Results.ofOk();
+    }
+
+    private void replaceUncertainIdentities(RebuildsImage.Builder builder, int store, UncertainIdentities identities) {
+        for (int index = 0; index < builder.getRebuildsCount(); index++) {
+            if (builder.getRebuilds(index).getStore() == store) {
+                builder.getRebuildsBuilder(index).clearUncertainIdentities();
+            }
+        }
+        builder.getRebuildsBuilder(lastIndexByStore.get(store)).setUncertainIdentities(identities);
     }
 
     private void updateGaps(RebuildsImage.Builder builder, RebuildStore command) {
@@ -191,6 +204,7 @@ public final class Rebuilds {
             MergedBranches.Builder branches = MergedBranches.newBuilder()
                     .setSession(session.toView())
                     .setCursorEvent(session.getReportCursor().getEvent())
+                    .addAllTerms(session.getReportCursor().getTerms())
                     .setMergedHistory(mergedHistories.getHistory(store));
             image.getRebuildsList().stream()
                     .filter(rebuild -> rebuild.getStore() == store)

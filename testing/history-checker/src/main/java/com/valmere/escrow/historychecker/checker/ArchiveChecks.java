@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 /** P1: each hub holds exactly the accepted operations, once each, with their fields and in position order. */
 record ArchiveChecks(History history, Report report) {
-    private static final Set<String> GAP_KINDS = Set.of("history_gap", "unmerged_operations");
+    private static final Set<String> GAP_KINDS = Set.of("history_gap", "unmerged_operations", "uncertain_operations");
 
     void checkAll() {
         history.listEvents(Kind.FINAL_HUB_STATE).forEach(this::checkArchive);

@@ -1,0 +1,112 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The shards have merged a branch whose log is destroyed, and the history has an earlier branch at its positions. */
+class DestroyedBranchTest extends SalvageFixture {
+    @Test
+    void archivedSaleOfARolledBackBranchReachesTheBalancesAndIsListedAsUncertain() throws IOException {
+        forkAfterUpload(() -> sellItems(1, 10), this::recordRefusals);
+
+        rebuildStore(List.of());
+
+        assertRecovered(11);
+        assertThat(listUncertainSequences()).containsExactly(2L);
+    }
+
+    @Test
+    void saleRepeatedOnTheDestroyedBranchIsUncertainUntilThatLogIsFound() throws IOException {
+        forkAfterUpload(() -> sellItems(1, 10), () -> {
+            lastSequence--;
+            recordRefusals();
+            sellItems(1, 10);
+        });
+        List<StoppedLog> logs = copyLogs();
+        rebuildStore(List.of());
+        assertThat(listUncertainSequences()).containsExactly(2L);
+        salvageStore();
+        assertThat(listUncertainSequences()).containsExactly(2L);
+
+        salvage.restartStores(List.of(1), logs);
+        runAudit("?book_gaps=1");
+
+        assertRecovered(11);
+        assertThat(listUncertainSequences()).isEmpty();
+    }
+
+    @Test
+    void saleOnTheDiskOfARolledBackBranchIsNotTakenForPartOfTheGap() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> logs = recordAbandonedBranch(() -> sellItems(1, 10));
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        recordRefusals();
+        simulator.runFor(SETTLE_TIME_MS);
+        archiveFilter.heal();
+
+        rebuildStore(logs);
+
+        assertRecovered(11);
+        assertThat(listUncertainSequences()).containsExactly(2L);
+    }
+
+    @Test
+    void gapWithoutAnotherBranchHasNoUncertainOperations() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        sellItems(1, 10);
+        simulator.runFor(UPLOAD_TIME_MS);
+        archiveFilter.heal();
+
+        rebuildStore(List.of());
+
+        assertBalances(11);
+        assertThat(listUncertainSequences()).isEmpty();
+    }
+
+    /** After a sale of 1 unit, only the archives get {@code archivedBranch}, and then only the shards get {@code reportedBranch}. */
+    private void forkAfterUpload(Runnable archivedBranch, Runnable reportedBranch) throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        archivedBranch.run();
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        restoreBackups(STORE_NODES, backups);
+        reportFilter.heal();
+        reportedBranch.run();
+        simulator.runFor(SETTLE_TIME_MS);
+        archiveFilter.heal();
+    }
+
+    /** Uses two positions of the log, under sequences above the next one. */
+    private void recordRefusals() {
+        int initialSequence = lastSequence;
+        for (int index = 1; index <= 2; index++) {
+            lastSequence = initialSequence + index;
+            recordRefusal();
+        }
+        lastSequence = initialSequence;
+    }
+
+    private List<Long> listUncertainSequences() {
+        return callHub("GET", "/v1/discrepancies", null)
+                .required("discrepancies")
+                .valueStream()
+                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
+                .flatMap(entry -> entry.required("operations").valueStream())
+                .map(identity -> identity.required("sequence").asLong())
+                .toList();
+    }
+}
