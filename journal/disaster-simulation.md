@@ -83,3 +83,13 @@ The watermarks and that bound have since been replaced by [merge records](merge-
 The killed resync in seed 1555058 looked like the cause, and was irrelevant. The store had been rolled back to position 4 of a generation
 that the shard had merged through 14. Its log therefore had neither of that rebuild's two events, and its three sales were appended without
 being subtracted. One of them had the 3 units. `saleOfAShorterLogCountsOnceAfterTheArchiveLosesIt` covers it.
+
+## A gift card without its decision
+
+Seeds 7600304 and 7600618 at 3093602c lost an acknowledged gift-card issue. The store was rolled back to a backup that had the request
+as a pending intent, without the shard's decision, and the restart dropped its pending intents.
+
+The first guess was an error of the model, since that disk holds no acceptance. But the salvage had relied on the ledger to have every
+accepted card, which a restore of the hubs breaks: the customer's card was then invalid, although a disk had its key and amount. The
+pending intents of an old copy or a stopped log are now [in doubt](requests-in-doubt.md), and the model is unchanged. Those of a running log
+that has not diverged are still dropped, because no till has an answer and a retry is decided anew.

@@ -65,7 +65,8 @@ public final class DirectoryReader {
         StoreState state = reader.replayLog(replayDirectory);
         LogReader events = mergeEvents(directory, workDirectory, settings);
         List<StoreCommand> requests = reader.findRequestsInDoubt(events);
-        return new SurvivingLog(store, events, state, new Doubts(requests, List.copyOf(reader.damagedParts)));
+        Doubts doubts = new Doubts(requests, List.copyOf(reader.damagedParts));
+        return new SurvivingLog(store, events, state, state == null ? doubts : doubts.withPendingIntents(state));
     }
 
     /** Returns the intact events of {@code directory}, and those of a replay in {@code workDirectory}, if there was one. */

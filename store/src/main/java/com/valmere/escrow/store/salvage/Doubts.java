@@ -1,8 +1,10 @@
 package com.valmere.escrow.store.salvage;
 
-import com.google.protobuf.ByteString;
+import com.valmere.escrow.store.state.StoreState;
+import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.StoreCommand;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 
@@ -22,10 +24,26 @@ public record Doubts(List<StoreCommand> requests, List<String> damagedParts) {
      */
     public record Page(List<String> requests, List<String> damagedParts) {
         public List<StoreCommand> decodeRequests() throws IOException {
-            return RequestsInDoubt.parseAcceptableAttempts(requests.stream()
-                    .map(text -> ByteString.copyFrom(Base64.getDecoder().decode(text)))
-                    .toList());
+            List<StoreCommand> commands = new ArrayList<>();
+            for (String text : requests) {
+                commands.add(StoreCommand.parseFrom(Base64.getDecoder().decode(text)));
+            }
+            return commands;
         }
+    }
+
+    /** Adds the signups and gift-card issues that await a shard's decision in {@code state}. A lost branch may have got it. */
+    Doubts withPendingIntents(StoreState state) {
+        List<StoreCommand> allRequests = new ArrayList<>(requests);
+        for (PendingIntent intent : state.getIntents().getIntents()) {
+            StoreCommand.Builder command =
+                    StoreCommand.newBuilder().setWallTimeMs(intent.getOutcome().getRecordedAtMs());
+            command.getAttemptBuilder()
+                    .setRequest(intent.getOutcome().getRequest())
+                    .setFingerprint(intent.getOutcome().getFingerprint());
+            allRequests.add(command.build());
+        }
+        return new Doubts(allRequests, damagedParts);
     }
 
     Page encodePage(int startIndex) {

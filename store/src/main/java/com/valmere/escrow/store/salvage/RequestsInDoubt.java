@@ -87,7 +87,7 @@ public final class RequestsInDoubt {
                 : command.getWallTimeMs();
     }
 
-    /** A hub decides a signup or a gift-card issue, in a later entry, and its ledger then has the result. */
+    /** A hub decides a signup or a gift-card issue, in a later entry. See {@link Doubts#withPendingIntents}. */
     private static boolean isAcceptable(Attempt attempt) {
         EncodedRequest request = attempt.getRequest();
         return request.getType() != EncodedRequest.Type.TYPE_ACCOUNT_SIGNUP

@@ -45,9 +45,13 @@ public final class SurvivingLog implements SalvageSource {
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
 
-    /** Call it on the thread that owns {@code state}. */
+    /** Call it on the thread that owns {@code state}. Only an old copy's pending intents can have been answered. */
     SurvivingLog(int store, StoreState state) {
-        this(store, state.getLog().createSalvageReader(), state, Doubts.NONE);
+        this(
+                store,
+                state.getLog().createSalvageReader(),
+                state,
+                state.getDivergence().getLastPosition() > 0 ? Doubts.NONE.withPendingIntents(state) : Doubts.NONE);
     }
 
     /** Without a {@code state}, the pages name no skus, so the hubs cannot verify their item keys. */

@@ -42,7 +42,7 @@ public final class PendingIntents {
         return intent;
     }
 
-    Collection<PendingIntent> getIntents() {
+    public Collection<PendingIntent> getIntents() {
         return intentByPosition.values();
     }
 }
