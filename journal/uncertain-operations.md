@@ -29,4 +29,6 @@ uncertain. An operation that the reporting leader recorded confirms the history 
 
 The list changes no exit code, because only the destroyed disk can empty it, and the audit would otherwise fail for ever.
 
-The simulation's model now lets a balance differ by the named operations, but only at a store whose disks were lost or rolled back.
+A first version let the simulation's model tolerate a difference by the named operations. It was dropped: the product would then decide
+which of its own errors pass. The model is unchanged, so a seed in which a till repeats such an operation on the destroyed branch still
+fails. Its trace shows the list.

@@ -41,8 +41,12 @@ final class SalvageChecks {
 
     /** Returns a line for each operation that the balances may include twice or not at all. */
     static List<String> listUncertainOperations(HubClient hubs) {
+        return describeUncertainOperations(streamRecoveryEntries(hubs));
+    }
+
+    static List<String> describeUncertainOperations(Stream<JsonNode> discrepancies) {
         List<String> lines = new ArrayList<>();
-        streamRecoveryEntries(hubs)
+        discrepancies
                 .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
                 .forEach(entry -> {
                     String prefix = "store " + entry.required("store").asInt();

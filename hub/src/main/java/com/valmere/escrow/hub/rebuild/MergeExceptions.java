@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,20 @@ final class MergeExceptions {
                 && !assumedByPosition
                         .subMap(range.getAfterPosition() + 1, recorded.position())
                         .isEmpty();
+    }
+
+    /** Returns, by fingerprint, the position in {@code range} at which each operation is assumed merged, or 0 if that is unknown. */
+    Map<Long, Long> mapAssumedPositions(MergedRange range) {
+        Map<Long, Long> positionByFingerprint = new HashMap<>();
+        unpositioned.stream()
+                .filter(operations -> operations.getLastPosition() == range.getLastPosition())
+                .flatMap(operations -> operations.getFingerprintsList().stream())
+                .forEach(fingerprint -> positionByFingerprint.put(fingerprint, 0L));
+        assumedByPosition
+                .subMap(range.getAfterPosition() + 1, range.getLastPosition() + 1)
+                .long2LongEntrySet()
+                .forEach(entry -> positionByFingerprint.put(entry.getLongValue(), entry.getLongKey()));
+        return positionByFingerprint;
     }
 
     boolean hasAssumptions(MergedRange range) {

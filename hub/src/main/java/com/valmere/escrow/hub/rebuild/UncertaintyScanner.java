@@ -9,9 +9,11 @@ import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.hub.wire.UncertainIdentities;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -79,7 +81,7 @@ final class UncertaintyScanner {
 
     /** Adds the operations that follow {@code range} in the history, although they were recorded before its end. */
     private void addEarlierOperations(MergedRange range) throws IOException {
-        long endTimeMs = findEndTimeMs(range);
+        Map<Long, Long> assumedPositions = exceptions.mapAssumedPositions(range);
         long salvageStart = Generations.getSalvageStart(range.getLastPosition());
         history.scanOperations(
                 range.getLastPosition(),
@@ -89,12 +91,23 @@ final class UncertaintyScanner {
             if (Generations.isSalvagePosition(extent.lastPosition())
                     || !Generations.isSameGeneration(extent.afterPosition(), extent.lastPosition())) {
                 history.storage().openExtent(extent, 0).forEachRemaining(recorded -> {
-                    if (Generations.isSalvagePosition(recorded.position()) && recorded.recordedAtMs() <= endTimeMs) {
+                    if (Generations.isSalvagePosition(recorded.position())
+                            && isUncertain(range, recorded, assumedPositions)) {
                         addIdentity(recorded);
                     }
                 });
             }
         }
+    }
+
+    private boolean isUncertain(MergedRange range, RecordedOperation salvaged, Map<Long, Long> assumedPositions) {
+        Long position = assumedPositions.get(OperationFingerprints.computeFingerprint(salvaged));
+        if (position == null) {
+            return salvaged.recordedAtMs() <= findEndTimeMs(range);
+        }
+        return position == 0
+                || range.getTermsCount() == 0
+                || !ReportedTerms.isConfirmed(range, salvaged.withPosition(position));
     }
 
     /** Version 1 kept no time of the last event, so the time of the rebuild that left the gap bounds it. */

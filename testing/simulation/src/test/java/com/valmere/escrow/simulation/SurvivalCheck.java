@@ -11,8 +11,6 @@ import com.valmere.escrow.simulation.model.SurvivalModel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -25,11 +23,13 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
         for (int hub = 2; hub <= SimulatedCluster.HUB_COUNT; hub++) {
             P1.check(listHistory(hub).equals(history), "the histories of hubs 1 and %d differ", hub);
         }
-        Set<String> uncertainIds = listUncertainIds();
+        inspector.listRecords("/v1/discrepancies", "discrepancies").stream()
+                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
+                .forEach(entry -> chain.trace(entry.toString()));
         readLedger().forEach((key, record) -> {
             long hubCredits = record.required("imported").asLong()
                     + record.path("adjusted").asLong(0);
-            model.checkNetChange(key, getBalance(record) - hubCredits, history, uncertainIds);
+            model.checkNetChange(key, getBalance(record) - hubCredits, history);
             if (key.kind() == Key.Kind.ITEM) {
                 P5.check(
                         record.required("compensated").asLong() >= -getBalance(record),
@@ -52,13 +52,6 @@ record SurvivalCheck(SimulatedChain chain, SurvivalModel model, ChainInspector i
                                         .status()
                                 == 404);
         return balances;
-    }
-
-    private Set<String> listUncertainIds() {
-        return inspector.listRecords("/v1/discrepancies", "discrepancies").stream()
-                .filter(entry -> entry.required("kind").asString().equals("uncertain_operations"))
-                .flatMap(entry -> entry.required("operations").valueStream().map(new ListedOperation(entry)::formatId))
-                .collect(Collectors.toSet());
     }
 
     private List<ListedOperation> listHistory(int hub) {

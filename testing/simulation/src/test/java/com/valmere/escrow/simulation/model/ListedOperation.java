@@ -61,8 +61,7 @@ public record ListedOperation(JsonNode json) {
         };
     }
 
-    /** Returns the id of this store's operation with the till and sequence of {@code identity}. */
-    public String formatId(JsonNode identity) {
+    private String formatId(JsonNode identity) {
         return json.required("store") + "/" + identity.required("till").asString() + "/"
                 + identity.required("sequence");
     }

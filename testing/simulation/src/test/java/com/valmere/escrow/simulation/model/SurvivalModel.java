@@ -163,8 +163,8 @@ public final class SurvivalModel implements RunObserver {
                 voids));
     }
 
-    /** Checks that the stores' net change of a balance is that of {@code history}, apart from lost operations and those that the hubs name in {@code uncertainIds}. */
-    public void checkNetChange(Key key, long netChange, List<ListedOperation> history, Set<String> uncertainIds) {
+    /** Checks that the stores' net change of a balance is that of {@code history}, apart from lost operations. */
+    public void checkNetChange(Key key, long netChange, List<ListedOperation> history) {
         long difference = netChange
                 - history.stream().mapToLong(listed -> listed.getNetChange(key)).sum();
         long maxDifference = losses.stream()
@@ -172,14 +172,9 @@ public final class SurvivalModel implements RunObserver {
                 .filter(change -> change.key().equals(key))
                 .mapToLong(change -> Math.max(0, Long.signum(difference) * change.quantity()))
                 .sum();
-        // Only a store whose log was destroyed or rolled back can justify an uncertain operation.
-        maxDifference += history.stream()
-                .filter(listed -> uncertainIds.contains(listed.getId()) && rewoundStores.contains(listed.getStore()))
-                .mapToLong(listed -> Math.abs(listed.getNetChange(key)))
-                .sum();
         P1.check(
                 Math.abs(difference) <= maxDifference,
-                "the balance of %s differs from its history by %d, and lost or uncertain operations explain at most %d",
+                "the balance of %s differs from its history by %d, and lost operations explain at most %d",
                 key,
                 difference,
                 maxDifference);
