@@ -92,6 +92,16 @@ record StoreRebuilder(
                 .mergeFrom(partialRestartPoint)
                 .setArchivedPosition(archivedPosition)
                 .build();
+        if (isRepetition(shards, restartPoint)) {
+            long reportedPosition = shards.stream()
+                    .mapToLong(shard -> shard.getUnusedRebuild().getReportedPosition())
+                    .reduce(archivedPosition, Math::max);
+            return CompletableFuture.completedFuture(new RebuiltStore(
+                    store,
+                    archivedPosition,
+                    reportedPosition,
+                    shards.getFirst().getSession().getCursor()));
+        }
         ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, archivedPosition));
         return Futures.awaitAll(IntStream.range(0, shards.size())
                         .mapToObj(index -> sessions.readRecords(index + 1, shards.get(index))))
@@ -101,6 +111,20 @@ record StoreRebuilder(
                 .thenCompose(results -> Futures.awaitAll(IntStream.range(0, shards.size())
                         .mapToObj(index -> submitResult(index + 1, shards.get(index), results.get(index)))))
                 .thenApply(_ -> new RebuiltStore(store, archivedPosition, mergedPosition, restartPoint.getPosition()));
+    }
+
+    /**
+     * Returns whether every shard already offers new nodes one restart point for the same history. They may have adopted it
+     * without having reported yet, so a delayed duplicate of the request must not supersede it.
+     */
+    private static boolean isRepetition(List<MergedBranches> shards, RestartPoint requested) {
+        RestartPoint offered = shards.getFirst().getUnusedRebuild().getRestartPoint();
+        return requested.getTarget() == RestartPoint.Target.TARGET_NEW_NODES
+                && offered.getTarget() == requested.getTarget()
+                && offered.getArchivedPosition() == requested.getArchivedPosition()
+                && shards.stream()
+                        .allMatch(shard -> shard.hasUnusedRebuild()
+                                && shard.getUnusedRebuild().getRestartPoint().equals(offered));
     }
 
     private CompletableFuture<Void> submitResult(int shard, MergedBranches branches, ShardReconciler.Result result) {

@@ -28,6 +28,17 @@ import tools.jackson.databind.JsonNode;
 /** The salvage of a forked node, a lone survivor, a found disk, and stores that are ahead of restored hubs. */
 class SurvivingDiskSalvageTest extends SalvageFixture {
     @Test
+    void aDuplicateRebuildRequestKeepsTheRestartPoint() {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        JsonNode expected = callHub("POST", "/v1/stores/1/rebuild", Map.of());
+
+        assertThat(callHub("POST", "/v1/stores/1/rebuild", Map.of())).isEqualTo(expected);
+    }
+
+    @Test
     void theBranchThatAForkedNodePreservesIsMergedAndThenDeleted() {
         SimulatedNetwork.Cut cut = cutStore();
         SimulatedHost intact = simulator.getHost(STORE_NODES.get(0));
