@@ -39,6 +39,8 @@ deletion starts a new scan of the hub's archive.
   history where the archive leaves that log's branch and returns to it.
 - **A fenced store stays fenced.** The restart point of an interrupted salvage could reach it just after the next salvage's fence.
   The merge then got 409 until its timeout. It now fences again.
+- **A void that the history has twice can lose either copy.** One branch's void undid its sale, and its retry on the other found none. The
+  repair moved the sale with one block, and deleted the first void as a duplicate with the next, so the sale counted. It now derives a void then.
 
 ## A hub that was still refilling
 

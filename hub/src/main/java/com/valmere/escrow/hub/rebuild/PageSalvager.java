@@ -133,8 +133,8 @@ record PageSalvager(
         PageComparison comparison = new PageComparison(page, storage, extents);
         List<RecordedOperation> missing =
                 new PendingLineScanner().dropNeedlessResolutions(comparison.getMissingOperations(), storage, extents);
-        List<RecordedOperation> appended =
-                missing.isEmpty() ? missing : VoidMatcher.matchVoids(missing, storage, extents);
+        List<RecordedOperation> appended = VoidMatcher.matchVoids(
+                missing, page.isFromEventLog() ? List.of() : page.operations(), storage, extents);
         Optional<MergeRecord> superseded = createSupersededRecord(page, comparison, missing);
         long cursor = shards.getFirst().getSession().getCursor();
         List<List<MergeRecord>> recordsByShard = new ArrayList<>();
@@ -163,7 +163,7 @@ record PageSalvager(
         return new Plan(
                 recordsByShard,
                 commands,
-                missing.isEmpty()
+                appended.isEmpty()
                         ? null
                         : encodeBlock(page.header().getStore(), history.getPosition(), cursor, appended),
                 new Result(

@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.TillRequest;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,13 +40,34 @@ final class VoidMatcher {
 
     private VoidMatcher() {}
 
-    /** Returns what to append to the history of {@code extents} in place of {@code missingOperations}. */
+    /**
+     * Returns what to append to the history of {@code extents} in place of {@code missingOperations}.
+     *
+     * @param deletedOperations those that the repair of a fork is about to delete. One may be the only void that undid a sale,
+     *     and yet not be missing, because the history has a retry of it that found no sale.
+     */
     static List<RecordedOperation> matchVoids(
-            List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)
+            List<RecordedOperation> missingOperations,
+            List<RecordedOperation> deletedOperations,
+            ArchiveStorage storage,
+            List<Extent> extents)
             throws IOException {
+        Set<RecordedOperation> missingSet = Set.copyOf(missingOperations);
+        List<RecordedOperation> retriedVoids = deletedOperations.stream()
+                .filter(deleted -> deleted.voidedSale() != null && !missingSet.contains(deleted))
+                .map(deleted -> createVoid(deleted, deleted.request(), null))
+                .toList();
+        if (missingOperations.isEmpty() && retriedVoids.isEmpty()) {
+            return List.of();
+        }
         VoidMatcher matcher = new VoidMatcher();
-        matcher.readHistory(missingOperations, storage, extents);
-        return missingOperations.stream().flatMap(matcher::matchOperation).toList();
+        matcher.readHistory(
+                Stream.concat(missingOperations.stream(), retriedVoids.stream()).toList(), storage, extents);
+        List<RecordedOperation> appended = new ArrayList<>();
+        missingOperations.stream().flatMap(matcher::matchOperation).forEach(appended::add);
+        // The history has each retried void itself, so only its derived void is appended.
+        retriedVoids.forEach(retried -> matcher.matchOperation(retried).skip(1).forEach(appended::add));
+        return appended;
     }
 
     private void readHistory(List<RecordedOperation> missingOperations, ArchiveStorage storage, List<Extent> extents)

@@ -258,6 +258,30 @@ class ArchiveForkTest extends SalvageFixture {
         assertRecovered(1);
     }
 
+    @Test
+    void saleStaysUndoneWhenTheRepairDeletesItsVoidInFavorOfARetryThatFoundNoSale() throws IOException {
+        Request sale = createSale(10);
+        Request voidRequest = createWrite(1, "/v1/voids", Map.of("original", Map.of("till", "t", "sequence", 1)));
+        forkArchive(
+                1,
+                () -> {
+                    client.await(sale);
+                    simulator.runFor(4 * SETTLE_TIME_MS);
+                    client.await(voidRequest);
+                },
+                () -> {
+                    recordRefusal();
+                    lastSequence++;
+                    recordRefusal();
+                    client.await(voidRequest);
+                });
+
+        salvageStore();
+
+        assertThat(listArchivedSequences()).containsExactlyInAnyOrder(1L, 2L);
+        assertBalances(0);
+    }
+
     private void losePowerAtDeletion(SimulatedHost host) {
         if (host.getDisk().listAllPaths().contains("archive/revision")) {
             host.losePower();
