@@ -32,3 +32,9 @@ The list changes no exit code, because only the destroyed disk can empty it, and
 A first version let the simulation's model tolerate a difference by the named operations. It was dropped: the product would then decide
 which of its own errors pass. The model is unchanged, so a seed in which a till repeats such an operation on the destroyed branch still
 fails. Its trace shows the list.
+
+## A wrong guess
+
+The first version took a log as destroyed unless its range's last position was proven. But a salvage skips an intact log's pages, so that
+position usually has no proof. With a leader whose clock was days behind, seven operations then counted twice (seed 7720025 at 2e43e7b85).
+Any proof within the range now shows that the log was read, and an operation that fits its own leader's term is never rolled back.

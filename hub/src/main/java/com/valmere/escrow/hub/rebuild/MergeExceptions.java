@@ -25,7 +25,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The state that results from replaying one shard's {@link MergeRecord}s of one store.
@@ -44,6 +46,7 @@ final class MergeExceptions {
     /** The positions that a proof has covered. There, {@link #provenByPosition} has every exception. */
     private final RangeSet provenRanges = new RangeSet();
 
+    private final NavigableSet<Long> proofEndPositions = new TreeSet<>();
     private final Long2LongOpenHashMap provenByPosition = new Long2LongOpenHashMap();
     private final Long2LongSortedMap assumedByPosition = new Long2LongAVLTreeMap();
 
@@ -88,6 +91,7 @@ final class MergeExceptions {
         hasHistoryChanged = true;
         hasUncommittedChanges = true;
         provenRanges.clear();
+        proofEndPositions.clear();
     }
 
     /**
@@ -173,6 +177,13 @@ final class MergeExceptions {
         return provenRanges.containsRange(afterPosition, lastPosition);
     }
 
+    /** Returns whether a salvage has read the log that the shard merged in {@code range}. It skips the pages that equal the history. */
+    boolean hasProof(MergedRange range) {
+        return !proofEndPositions
+                .subSet(range.getAfterPosition(), false, range.getLastPosition(), true)
+                .isEmpty();
+    }
+
     /** Returns whether the merged log has proven the gap of {@code range}, or its last position if it has no gap. */
     boolean isGapFilled(MergedRange range) {
         return isProven(Math.min(range.getArchivedPosition(), range.getLastPosition() - 1), range.getLastPosition());
@@ -211,6 +222,7 @@ final class MergeExceptions {
         // A proof without any entry can still change the result of isDisproven.
         hasUncommittedChanges |= hasHistoryChanged && !isDecided(proof);
         provenRanges.addRange(proof.getAfterPosition(), proof.getLastPosition());
+        proofEndPositions.add(proof.getLastPosition());
         Long2LongSortedMap replaced =
                 assumedByPosition.subMap(proof.getAfterPosition() + 1, proof.getLastPosition() + 1);
         hasUncommittedChanges |= !replaced.isEmpty();

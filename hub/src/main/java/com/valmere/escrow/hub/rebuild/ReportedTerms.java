@@ -45,11 +45,14 @@ final class ReportedTerms {
     /** Returns whether a leader that was elected after {@code recorded} had a log that ended before it. */
     static boolean isRolledBack(MergedRange range, RecordedOperation recorded) {
         // A time before the previous event, or a term after the last event, shows a clock that was set back.
-        return range.getTermsList().stream()
-                .anyMatch(term -> recorded.position() > term.getStart().getPosition()
-                        && recorded.recordedAtMs() < term.getStart().getTimeMs()
-                        && recorded.recordedAtMs() >= term.getPreviousEvent().getRecordedAtMs()
-                        && !MergedRanges.isRecordedAfter(range, term.getStart().getTimeMs()));
+        return !isConfirmed(range, recorded)
+                && range.getTermsList().stream()
+                        .anyMatch(term -> recorded.position() > term.getStart().getPosition()
+                                && recorded.recordedAtMs() < term.getStart().getTimeMs()
+                                && recorded.recordedAtMs()
+                                        >= term.getPreviousEvent().getRecordedAtMs()
+                                && !MergedRanges.isRecordedAfter(
+                                        range, term.getStart().getTimeMs()));
     }
 
     /** Returns the positions of the rolled-back operations with which {@code history} continues at the start of {@code term}. Blocking. */
@@ -68,7 +71,7 @@ final class ReportedTerms {
             MergedBranches shard, MergeExceptions exceptions, ArchivedHistory history) throws IOException {
         Set<Long> positions = new TreeSet<>();
         for (MergedRange range : MergedRanges.listRanges(shard)) {
-            if (!exceptions.isGapFilled(range)) {
+            if (!exceptions.hasProof(range)) {
                 for (ReportedTerm term : range.getTermsList()) {
                     positions.addAll(listRolledBackPositions(range, term, history));
                 }

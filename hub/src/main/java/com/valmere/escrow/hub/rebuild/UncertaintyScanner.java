@@ -37,7 +37,7 @@ final class UncertaintyScanner {
 
     /** @param isLost whether the archive has lost the end of {@code range} */
     void scanRange(MergedRange range, boolean isLost) throws IOException {
-        if (exceptions.isGapFilled(range) && !range.getHasAssumptions()) {
+        if (exceptions.hasProof(range) && exceptions.mapAssumedPositions(range).isEmpty()) {
             return;
         }
         boolean hasOtherBranch = MergedRanges.hasEndTime(range) && addUnconfirmed(range);

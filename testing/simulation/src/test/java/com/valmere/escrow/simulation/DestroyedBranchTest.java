@@ -74,6 +74,28 @@ class DestroyedBranchTest extends SalvageFixture {
         assertThat(listUncertainSequences()).isEmpty();
     }
 
+    @Test
+    void intactLogWithSkippedPagesHasNoUncertainOperations() throws IOException {
+        for (int index = 0; index < SALE_COUNT_ABOVE_ONE_PAGE; index++) {
+            sellItems(1, 1);
+        }
+        SimulatedNetwork.Cut cut = cutStore();
+        sellItems(1, 1);
+        restoreBackups(STORE_NODES, createBackups(STORE_NODES));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        Map<NodeId, SimulatedDisk> hubBackups = createBackups(listHubNodes());
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        restoreBackups(listHubNodes(), hubBackups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(SALE_COUNT_ABOVE_ONE_PAGE + 2);
+        assertThat(listUncertainSequences()).isEmpty();
+    }
+
     /** After a sale of 1 unit, only the archives get {@code archivedBranch}, and then only the shards get {@code reportedBranch}. */
     private void forkAfterUpload(Runnable archivedBranch, Runnable reportedBranch) throws IOException {
         sellItems(1, 1);
