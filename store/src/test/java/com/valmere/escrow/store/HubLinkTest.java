@@ -408,8 +408,8 @@ class HubLinkTest {
     /** Old and new leaders report over a link that loses, repeats and reorders messages, and flaps. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void everyAcknowledgedSaleIsMergedOnce(long restartPoint) {
-        StoreFixture faulty = new StoreFixture(restartPoint, StoreSettings.SMALL);
+    void everyAcknowledgedSaleIsMergedOnce(long seed) {
+        StoreFixture faulty = new StoreFixture(seed, StoreSettings.SMALL);
         long key = faulty.addItem("milk", 1_000);
         faulty.setHubLink(LinkConditions.LOCAL.withRoundTripMs(40).withFaults(0.1, 700));
         RandomGenerator random = faulty.simulator.createRandom();

@@ -12,8 +12,10 @@ import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,7 @@ class RandomFaultTest {
     private static final int FAULT_COUNT = 60;
 
     private final Map<Member, SimulatedDisk> backups = new HashMap<>();
+    private final Set<Member> corruptedMembers = new HashSet<>();
     private TestGroup group;
     private Simulator simulator;
     private RandomGenerator random;
@@ -65,14 +68,16 @@ class RandomFaultTest {
         group.awaitConvergence();
         group.commitCommands(1);
         group.awaitConvergence();
-        group.members.forEach(RandomFaultTest::assertNoForkWasReported);
+        group.members.forEach(this::assertNoForkWasReported);
     }
 
-    private static void assertNoForkWasReported(Member member) {
+    /** A member may preserve only an interrupted download, or its log after a flipped bit. */
+    private void assertNoForkWasReported(Member member) {
         assertThat(member.getDisk().listAllPaths())
                 .filteredOn(path -> path.startsWith(PreservedDirectories.DIRECTORY))
                 .map(path -> path.split("[/.]", -1)[1])
-                .noneMatch(PreservedDirectories::isFork);
+                .allMatch(name ->
+                        name.endsWith("-download") || (name.endsWith("-damaged") && corruptedMembers.contains(member)));
     }
 
     private void runClient() {
@@ -137,6 +142,7 @@ class RandomFaultTest {
         List<String> paths = disk.listAllPaths();
         String path = paths.isEmpty() ? null : paths.get(random.nextInt(paths.size()));
         if (random.nextBoolean() && path != null && disk.getSizeBytes(path) > 0) {
+            corruptedMembers.add(member);
             disk.flipBit(path, random.nextLong(disk.getSizeBytes(path) * Byte.SIZE));
         } else if (random.nextBoolean() && backups.containsKey(member)) {
             member.host.replaceDisk(backups.get(member).copy());

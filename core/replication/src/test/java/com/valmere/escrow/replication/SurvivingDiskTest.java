@@ -77,6 +77,29 @@ class SurvivingDiskTest {
     }
 
     @Test
+    void twoOfThreeDisksRestoreEveryCommandAfterAPowerLossAtTheLastAnswer() throws IOException {
+        int completeDiskCount = 0;
+        for (int survivorIndex = 0; survivorIndex < 3; survivorIndex++) {
+            group = TestGroup.start(1, RaftSettings.STORE);
+            group.awaitLeader();
+            group.commitCommands(50);
+            group.members.forEach(member -> member.host.losePower());
+            group.allowForks();
+            survivor = group.members.get(survivorIndex);
+            group.getOthers(survivor).forEach(SurvivingDiskTest::restartEmpty);
+            survivor.host.replaceDisk(survivor.getDisk().copyBlockDevice());
+
+            promoteSurvivor();
+            group.simulator.runFor(OBSERVATION_TIME_MS);
+
+            List<Long> ids = group.awaitLeader().stateMachine.ids;
+            assertThat(ids).isEqualTo(List.copyOf(group.acknowledgedIds).subList(0, ids.size()));
+            completeDiskCount += ids.size() == 50 ? 1 : 0;
+        }
+        assertThat(completeDiskCount).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
     void refusesToPromoteAnEmptyDisk() {
         startGroup(RaftSettings.STORE);
         restartEmpty(survivor);

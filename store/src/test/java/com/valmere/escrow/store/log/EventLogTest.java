@@ -31,8 +31,8 @@ class EventLogTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void lookupsAndScansMatchAModel(long restartPoint) throws IOException {
-        SplittableRandom random = new SplittableRandom(restartPoint);
+    void lookupsAndScansMatchAModel(long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
         EventLog log = openLog(disk, 700, LogSnapshot.getDefaultInstance());
         List<LogRecord> records = new ArrayList<>();
         Map<Identity, LogRecord> model = new HashMap<>();

@@ -44,11 +44,10 @@ class DamagedDiskSalvageTest extends SalvageFixture {
     @BeforeEach
     void sellDuringCut() {
         cut = cutStore();
-        simulator.runFor(SETTLE_TIME_MS);
         for (int i = 0; i < SALE_COUNT; i++) {
             sellWithReference("<" + i + ">");
         }
-        simulator.runFor(UPLOAD_TIME_MS);
+        simulator.runFor(SETTLE_TIME_MS);
     }
 
     @ParameterizedTest

@@ -5,7 +5,6 @@ import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
-import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulation.model.ListedOperation;
 import com.valmere.escrow.simulation.model.SurvivalModel;
 import com.valmere.escrow.simulation.model.TillOperation;
@@ -130,10 +129,6 @@ final class DiskInventory {
         List<SimulatedDisk> disks = Stream.concat(streamNodeDisks(store), getDetachedDisks(store).stream())
                 .toList();
         model.recordDiskLoss(store, searchLogs(disks).or(this::isArchived));
-        // No node could recognize the repetition of a lost operation, so its till gives that up.
-        model.getOperations().stream()
-                .filter(operation -> operation.hasOutcome() && model.wasLost(operation))
-                .forEach(operation -> chain.client.getOpenRequests().removeIf(Request.ofOperation(operation)::equals));
     }
 
     /**

@@ -64,6 +64,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyTheReplicationModuleKnowsTheRaftLibrary() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("..escrow.replication..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.microraft..")
+                .check(CLASSES);
+    }
+
+    @Test
     void onlyTheAdapterKnowsTheInternalsOfMicroRaft() {
         noClasses()
                 .that()

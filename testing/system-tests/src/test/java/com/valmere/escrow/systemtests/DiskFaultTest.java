@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -85,7 +86,15 @@ class DiskFaultTest {
         pauseNodes(paused);
         List<NodeId> successors = getLeaders();
         assertThat(successors).doesNotContainAnyElementsOf(paused);
-        chain.createTill(successors.getFirst().group()).sellItem(otherSku, 1);
+        Till otherTill = chain.createTill(successors.getFirst().group());
+        chain.getClient()
+                .createNodeClient(successors.getFirst())
+                .sendRequest(
+                        "POST",
+                        "/v1/sales",
+                        otherTill.createBody(Map.of("lines", List.of(Till.createLine(otherSku, 1)))))
+                .requireSuccess();
+        otherTill.sellItem(otherSku, 1);
         for (NodeId node : paused) {
             cluster.resumeNode(node);
         }

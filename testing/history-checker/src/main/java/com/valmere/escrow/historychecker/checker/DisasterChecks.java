@@ -95,15 +95,23 @@ record DisasterChecks(History history, MergedHistory merged, Report report) {
         }
     }
 
-    /** After a 409 {@code ledger_restored}, and only then, a consumer skips each {@code id} that it has. */
+    /**
+     * After a 409 {@code ledger_restored}, and only then, a consumer skips each {@code id} that it has. A restore does not
+     * explain an entry that arrives twice at one position with no such answer in between.
+     */
     private List<JsonNode> listConsumedEntries() {
         List<JsonNode> entries = new ArrayList<>();
         Set<JsonNode> ids = new HashSet<>();
+        Set<JsonNode> entriesSinceRestore = new HashSet<>();
         boolean isRestored = false;
         for (Event page : history.listEvents(Kind.FEED_READ)) {
-            isRestored |= Json.getText(page.response(), "code").equals("ledger_restored");
+            if (Json.getText(page.response(), "code").equals("ledger_restored")) {
+                isRestored = true;
+                entriesSinceRestore.clear();
+            }
             for (JsonNode entry : Json.getList(page.response(), "entries")) {
-                if (ids.add(entry.path("id")) || !isRestored) {
+                boolean isExactRepeat = !entriesSinceRestore.add(entry);
+                if (ids.add(entry.path("id")) || !isRestored || isExactRepeat) {
                     entries.add(entry);
                 }
             }

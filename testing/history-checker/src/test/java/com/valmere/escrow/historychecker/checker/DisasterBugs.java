@@ -56,6 +56,13 @@ final class DisasterBugs {
                                 .put("type", "operation")
                                 .set("data", findSalvagedSale(editor))),
                 createBug(
+                        "the feed repeats an entry at its position after a restore",
+                        Rule.FEED_HAS_ENTRY_ONCE,
+                        editor -> editor.findLastEvent(Kind.FEED_READ)
+                                .response()
+                                .withArrayProperty("entries")
+                                .add(editor.listFeedEntries("operation").getLast())),
+                createBug(
                         "the audit passes before the repair",
                         Rule.AUDIT_FAILS_UNTIL_REPAIR,
                         editor -> editor.replaceStatus(editor.findLastEvent(Kind.AUDIT_BEFORE_REPAIR), 200)),

@@ -38,8 +38,8 @@ public record ListedOperation(JsonNode json) {
     }
 
     /** Two branches draw two codes for one request. A customer may hold either, so both cards must stay valid. */
-    boolean issuesOtherCardThan(ListedOperation other) {
-        return !json.path("code").equals(other.json.path("code"));
+    Optional<String> findIssuedCode() {
+        return json.path("code").stringValueOpt();
     }
 
     boolean undoesSale() {

@@ -122,10 +122,13 @@ public final class SurvivalModel implements RunObserver {
     public void checkHistory(List<ListedOperation> history) {
 
         Map<String, ListedOperation> listedById = new HashMap<>();
+        Set<String> issuedCodes = new HashSet<>();
         for (ListedOperation listed : history) {
             ListedOperation duplicate = listedById.put(listed.getId(), listed);
+            boolean issuesNewCard =
+                    listed.findIssuedCode().map(issuedCodes::add).orElse(false);
             P1.check(
-                    duplicate == null || listed.issuesOtherCardThan(duplicate),
+                    duplicate == null || (issuesNewCard && rewoundStores.contains(listed.getStore())),
                     "a hub lists both %s and %s",
                     duplicate,
                     listed);

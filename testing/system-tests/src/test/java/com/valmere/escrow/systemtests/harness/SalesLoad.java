@@ -3,6 +3,7 @@ package com.valmere.escrow.systemtests.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.Polling;
+import com.valmere.escrow.admin.api.ApiResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -51,9 +52,16 @@ public final class SalesLoad implements AutoCloseable {
                 .count();
     }
 
+    /** The shipped client accepts 202 as well as 201, so every second sale bypasses it and asserts the status. */
     private void sellUntilStopped(Till till, String sku) {
-        while (!isStopped) {
-            acknowledgements.add(till.sellItem(sku, 1));
+        for (long saleIndex = 0; !isStopped; saleIndex++) {
+            if (saleIndex % 2 == 0) {
+                acknowledgements.add(till.sellItem(sku, 1));
+            } else {
+                ApiResponse response = till.postSale(sku, 1);
+                assertThat(response.status()).as("%s", response).isEqualTo(201);
+                acknowledgements.add(Receipt.parse(response.parseJson()));
+            }
             Polling.sleep(SALE_INTERVAL);
         }
     }
