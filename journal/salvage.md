@@ -76,4 +76,4 @@ The current log came first. After a restore of the hubs, its voids then preceded
 Two found disks in the wrong order could still do that. Sorting the disks by time would not help one that is found later. So a
 void that found no sale now never gains one, and the feed id of a void that undoes a sale derives from that sale. If both branches
 have a void, an entry without effect can still appear under a second id. It cannot share the id of the undoing, which a consumer
-would then skip. order can still do that to the feed, though not to the balances.
+would then skip.

@@ -1,0 +1,50 @@
+# A review of changed tests
+
+A failing fault test calls for a fix of the system, and a wrong test for a replacement that is as strict. A model that wrote
+none of the changes read those to tests, checks and golden files from `99ffae4f` to `7c86ea60`, and those to the simulation and
+the history checker in the 60 commits before. A verdict is by reading, unless it names a run.
+
+## Weaker, and tightened again
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `SalesLoad` | The shipped client accepts 202 for a sale. | Every second sale asserts 201. The others keep that client under faults. |
+| `DiskFaultTest` | Any node could serve the sale during the pause. | The successor must, and then the shipped client. |
+| `RandomFaultTest` | Any member could preserve a damaged log. | Only one with a flipped bit. Interrupted downloads are preserved by design: forbidding them failed 4 of 100 seeds. |
+| `DamagedDiskSalvageTest` | Its sales began only after the lease had lapsed, and the disk was copied sooner. | The original timing. |
+| `ArchitectureTest` | Packages without an import list could use MicroRaft. | The original rule is back. |
+| `SurvivalModel` | A repeated gift-card issue needed only another code than its predecessor, at any store. | It needs a new code, and a store that lost or rolled back a disk. |
+| `DiskInventory` | It cancelled the open retries of lost operations. | They continue. |
+| `DisasterChecks` | After one restore, the feed could repeat any entry without limit. | An identical entry needs a further `ledger_restored`. A planted bug tests that. |
+| `SurvivalModel`, in `3feaf733` | A balance could be wrong by whatever the hubs themselves listed as uncertain. | Withdrawn in `2e43e7b8`. |
+
+Disaster seeds 18 and 114, of 0 to 149, failed that balance check at `160095f1` with the retries continued; 18 also without. Both pass at
+`7c86ea60`. That proves no fix, because a change of the protocol also changes a seed's schedule.
+
+## Weaker, because the product's behavior changed
+
+| Test | Verdict |
+|---|---|
+| `SurvivingDiskTest` | It waits 10 ms after the last answer, and one case fails without that. A leader now writes off its loop, so its own disk may lack an acknowledged command. The promise is two disks of three, which a new case checks with no wait. |
+| `SalvagedFingerprintsTest` | Deleted with the eviction that it tested. The merge records are in a file. |
+| `InputQueueTest` | Raft overtakes reports after a quantum of time instead of bytes, so after two batches instead of one. The order is still exact. |
+| `LeaderWarmUpTest` | 25 sales instead of 100, since the warm-up slows down on a busy machine. It injects no fault. |
+
+## As strict, or stricter
+
+| Test | Reason |
+|---|---|
+| `WireSchemaTest` | Every line of `4a6757b`'s golden file remains. The removed fields were never released, and the renames keep numbers and types. No other released golden file changed. |
+| `OperationFingerprintsTest`, `PageFormatTest` | The changed fingerprint was never released. The page of version 1 is unchanged. |
+| `ForkTest` | Without its new 10 ms, eight cases elect no leader in their set-up, so they get no fork to test. |
+| `HubLinkTest`, `ReversalTest`, `OperationModesTest` | They assumed that all leases lapse together. The bounds are still exact. |
+| `DeliveryPriorityTest`, `AdmissionTest` | The set-up now reaches the state that the unchanged assertions assume. |
+| `DistributionTest`, `DeviceErrorTest`, `StoreCollectorTest` | New wording, a new path, and the former size of the young generation as an option. |
+| `ArchiveTest`, `ArchiveReplicationTest` | They skip only files that hold no operations. |
+| `SalvageOmissionTest` | Its damaged log moved to `DamagedLogTest`, which requires recovery instead of a notice. |
+| `TruncatedRequestsTest`, `SurvivingDiskSalvageTest`, `RebuildTest` | No file may remain, and more sales must be recovered. |
+| `ArchiveForkTest`, `SalvageAfterRestoreTest` | The same totals, without deleting an archive manually. A reused identity in pruned history still fails the command. A void on another branch has the three documented feed entries instead of two. |
+| `PointsTest`, `GroupPassTest`, `RandomScheduleTest`, `CommitTest`, `WideAreaCommitTest` | No existing assertion changed. |
+| The two ledger tests of `658f5c85` | Additions beside their originals. 114,255, 414 and 84 are pinned without a derivation, so they detect a change but do not show that the targets are right. |
+| The simulation's other checks | No preserved log may remain, truncated and damaged entries count as survivors, the 300 ms exemption is gone, and archives fork. The planted cursor bug is subtler. |
+| The history checker's other checks | It no longer deletes damaged logs, and requires a cause for each store's adjustment. |
