@@ -56,3 +56,20 @@ In 2,400 sales, empty shelves remove 1.3% of the lines.
 
 Points remain inexact across processes: a generator does not see what other generators or earlier runs redeemed. Such a
 redemption is refused as `exhausted`, and is reported apart from false refusals: 0.15% of sales in a short third run on one chain.
+
+## What batched directives and group passes cost
+
+Routine directives now ride on the next answer, and rebalancing works by groups of stores. Both save the hubs' CPU, and more baskets
+borrow. The share of connected baskets that borrowed, in percent:
+
+| | 99ffae4, seeds 301 to 305 | Afterwards, seeds 401 to 405 |
+|---|---|---|
+| Exact records: the day of the cut; the next day | 0.35; 2.1 | 0.39; 2.9 |
+| Wrong records | 1.04; 2.6 | 1.28; 3.5 |
+
+The first column is the manual's at that commit, and was not run again. The seeds explain part of the difference: seed 401 with wrong records gave 1.24
+at 99ffae4, and 1.36 afterwards. With `--day-s 600` both gave 1.24. So on the first day, the cost comes from a directive's round trip of a second, which is
+12 minutes of a day that is replayed in 60 s. The second day was not compared in that way.
+
+Not repeated after those changes: two runs on real processes with a real partition (0 refused and 0.38 borrowed with exact records; 0.95 and 1.05 with wrong
+ones), and chain-wide stock replayed in one second (connected stores refused 9.6%, and cut-off ones 60.7%).
