@@ -83,3 +83,20 @@ have needed translating. Replacing the sender was less code: MicroRaft now only 
 
 A shard keeps one entry in flight. Over 25 ms, four entries would leave in the first 4 ms and then wait as before; it would need
 a window of about 25, or a timer, and as many times the fsyncs. That was not measured.
+
+## The leader always syncs on another thread
+
+The inline fsync above was later removed (b1a2a131). A trace of 1,446 sales on a quiet VM showed that in the slowest 2%, the leader's own
+fsync ended after 2.1 ms on average, long after a follower had acknowledged. In two runs at 33 sales/s, a hash of each entry's index
+then chose the design, so both saw the same noise. Each cell has about 1,230 sales that overlapped no other.
+
+| The leader syncs | p50, ms | p97, ms | p99, ms |
+|---|---|---|---|
+| On its loop | 1.40, 1.64 | 2.18, 2.56 | 3.20, 3.82 |
+| **On a thread of its own** | 1.39, 1.62 | 1.97, 2.22 | 2.40, 3.57 |
+
+It costs two wake-ups an entry. The thread is not the background pool's, which has a low priority and may be busy. The two followers
+alone can now commit a sale at any rate, so the set-ups of four tests wait for a state that they had assumed.
+
+The median sale spends 0.25 ms in the load generator, 0.49 in three socket hops with their wake-ups, 0.39 in the follower's fsync, and 0.16 in the
+other steps. In the slowest 2%, every step is slower. `SCHED_IDLE` for the compiler and background threads changed nothing: a p99 of 3.66 ms against 3.79.

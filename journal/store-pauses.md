@@ -1,5 +1,7 @@
 # A store's own pauses
 
+The fixed young generation was later removed ([store-heap.md](store-heap.md)), and followers now [warm up](leader-warm-up.md).
+
 Tills waited for the store's own work: 50 to 90 ms for each full collection that kept a node near 100 MiB or resized its young
 generation, as long for an audit's reads, and seconds behind large baskets. The memory goal is now 200 MiB of PSS.
 

@@ -7,7 +7,8 @@ import java.util.stream.Stream;
 
 /**
  * The JVM options of node processes. journal/store-process-cost.md,
- * journal/store-pauses.md and journal/real-rate-latency.md have what each option gains.
+ * journal/store-heap.md, journal/leader-warm-up.md and
+ * journal/real-rate-latency.md have what each option gains.
  */
 public final class JvmOptions {
     /** The system property in which the launcher names the installation's directory of jars. */

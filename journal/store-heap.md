@@ -1,0 +1,81 @@
+# The store's lost throughput
+
+The change to G1 ([store-pauses.md](store-pauses.md)) cost a saturated store a fifth of its rate, and only half of that was explained.
+The guess was that new code on the sale's path had cost the rest: a rename for each entry, a second check of coverage, and stock
+records. **That was wrong. The fixed young generation explains all of it.**
+
+Figures are from `bench store --stock plentiful`, with 5 or 6 s of saturation, on 32-core AMD EPYC VMs that ran nothing else.
+Equal settings differ by up to a tenth.
+
+## The cause
+
+| The code of b115ad2b, with | Sales/s | Time in pauses |
+|---|---|---|
+| Its options: 48 MiB of young generation | 54,300; 54,800; 49,700 | 7.5% to 9.1% |
+| No class unloading, and 4 collector threads | 53,500; 59,100; 57,400 | 7.4% to 7.7% |
+| 400 MiB of young generation | 67,600; 61,400; 67,200 | 1.4% |
+| The same, with the serial collector | 68,500 | 2.1% |
+| That, without the rename | 70,600 | 1.9% |
+| 4a6757b, between those runs | 64,100; 64,500; 54,400 | |
+
+A sale allocates about 20 KB on the leader, so it paused 23 times a second. The live data also lay above G1's threshold for marking, so
+marking hardly ever stopped. Each remark pause took 7 to 30 ms on a shared machine, four fifths of it to unload classes.
+
+The young generation now follows the load, and a concurrent collection returns its memory a minute later. The price is 400 to 420 MiB
+of PSS when saturated, against 350 to 370; 4a6757b took 610 to 710. With equal young generations the serial collector was within the
+noise of G1, so G1 stays. The other collectors were not run again.
+
+## The leader's loop
+
+That thread is 90% busy at saturation, and the I/O threads 77%. These changes are each below the noise of a run, so their size is from profiles.
+
+| Change | Share of the thread's CPU that it removed |
+|---|---|
+| The leader does not parse its own commands | 6% of the loop |
+| A sale is applied without decoding its lines | 3% of each node's loop, less up to 1.8% for reading the keys |
+| A response is written into one buffer | About 4% of the I/O threads |
+
+No gain: 2 entries in flight in place of 4 (69,100 and 69,000, and later 63,800 against 64,400 and 67,700), 14 threads in the load
+generator (60,500), and `GCTimeRatio=12` (64,900, with 120 MiB more).
+
+## Prefetched points
+
+On the default shelves, 1.5% of a saturated store's sales borrowed, and it sold 50,000 to 54,000 a second. Each account then has
+several purchases a second, and the report of any of them demoted the points that a till had just prefetched. The shard now defers that
+demotion until the redemption, or for 1.5 s. Borrows fell to 0.04%, at 58,700 sales/s in one run. A store therefore also sends a
+prefetch that its slice covers.
+
+## Result
+
+`--warmup-s 15 --duration-s 1 --saturated-s 6`, alternately, without errors. The host was contended in the first round.
+
+| | 99ffae4f | 4a6757b | 005f6946 |
+|---|---|---|---|
+| Seeds | 776431612, 810639300, 297591804 | 408822819, 243454638, 134363542 | 788932046, 654048376, 475077621 |
+| Sales/s | 19,259; 52,190; 57,851 | 26,843; 69,098; 63,210 | 49,537; 68,368; 69,805 |
+| p99, ms | 39.2, 14.0, 11.3 | 23.7, 9.3, 10.9 | 14.1, 9.0, 8.9 |
+| CPU a sale, µs | 187, 110, 102 | 142, 91, 98 | 107, 90, 88 |
+| Longest wait with borrows, ms | 234, 214, 173 | 266, 231, 199 | 232, 728, 238 |
+
+The loop still takes about 13 µs a sale, where applying needs 4. Its profile is flat: hand-offs, futures, TLS and cache misses.
+
+## Ten minutes after a burst
+
+One run of `--burst-s 5 --duration-s 600` at c477e7cd, on the default shelves, had a p99 of 2.0 ms and a p99.9 of 4.9. **Two goals are missed:**
+
+- One covered sale took 47 ms, against 15. No collection paused a node for more than 14 ms, and the VM waited 41 s for its host
+  during the whole run. The sale was not traced.
+- The largest node ended with 222 MiB, against 200; without a burst it has 178 to 181. What remains of the burst was not traced.
+
+## Imports
+
+During an import of 400,000 products, the loop expands and applies the catalog's pages, and young collections copy what they add.
+One till sold every 5 ms, on a RAM disk:
+
+| | p99, ms | Longest wait, ms | The import, s |
+|---|---|---|---|
+| 99ffae4f | 9.5 | 21 | 6 |
+| With bounded batches of directives and these options, two runs | 4.8, 5.7 | 8.6, 25 | 20 |
+
+The p99 before the import was 2.1 to 3.0 ms. The rows compare all changes between the commits, and the longer import was not traced.
+Growing the catalog's arrays is still one copy on the loop, and a retirement still scans every item there.
