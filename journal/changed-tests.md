@@ -19,7 +19,8 @@ the history checker in the 60 commits before. A verdict is by reading, unless it
 | `SurvivalModel`, in `3feaf733` | A balance could be wrong by whatever the hubs themselves listed as uncertain. | Withdrawn in `2e43e7b8`. |
 
 Disaster seeds 18 and 114, of 0 to 149, failed that balance check at `160095f1` with the retries continued; 18 also without. Both pass at
-`7c86ea60`. That proves no fix, because a change of the protocol also changes a seed's schedule.
+`7c86ea60`. That proves no fix, because a change of the protocol also changes a seed's schedule. At `2257cf32`, seed 39, of 19 to 138,
+fails it with or without those retries: a balance differs from its history by 8, and losses explain 1.
 
 ## Weaker, because the product's behavior changed
 
