@@ -128,7 +128,7 @@ class SimulatedScenarioTest {
         run.stockShelves();
         run.saveInitialState();
         Window window = CheckedRun.createWindow(chain, Duration.ZERO, Duration.ofSeconds(10));
-        run.runLoad(new StoreGroups(List.of(1), List.of(2, 3)), window, true, 0);
+        run.runLoad(new StoreGroups(List.of(1), List.of(2, 3, 4, 5, 6)), window, true, 0);
         assertThat(new RunResults(files).reportPeak().getErrors().getDescriptions())
                 .singleElement()
                 .asString()
