@@ -70,6 +70,47 @@ available, so each had 38 store processes in place of 30.
 - During the import many sessions expired with a directive unanswered for 5 s, and started the catalogue again. Whether
   the denser VMs or the smaller window caused that was not isolated.
 
+## Sixty stores with realistic shelves
+
+A rehearsal of version 0.2.0 at the full chain's density found four faults before it gave a figure.
+
+- **Restocking timed out on idle machines.** A page of a store's stock asked the ledger to scan only as many items as the page still
+  lacked. A store carries a tenth of the catalogue, so a page ended with hundreds of linearizable queries. A query now scans 16,384 items.
+  Start-up and one store's records took 36 s before, and 6 to 10 s after. Sixty stores now restock in 25 s; that runs 32 stores at a time.
+- **Nice values had no effect between nodes.** Each node is a session, and so a Linux autogroup. Compilers and warm-ups held a VM at 100% for
+  over two minutes, and its generator took 48 s to start. Later runs had autogroups off, and the last ones a warm-up that yields. Their separate gains are unknown.
+  With autogroups on, the first import of products also caused elections and lost leases.
+- **The report passed without that generator's 12 stores.** That is now an error.
+- **The report lacked the goals' own measures:** the worst 5 s, borrow times and lost leases.
+
+Three storms followed, with 720,000 operations a store, two killed leaders and clean audits. No other store lost a lease.
+
+| Cut-off stores | Nodes and cores of a VM | Warm-up, s | Balances, history, s | Recovering p99: before the heal, and in the worst 5 s |
+|---|---|---|---|---|
+| 37 of 60, at `c5a763a44` | 36 on 8 | 90 | 9.2, 28.8 | 54 s, 47 s |
+| One of those 37 | 1 on 2 | 90 | | 12 ms, 22 ms |
+| 18 of 50, at `3c035d579` | 18 on 8 | 210 | 3.4, 14.0 | 29 ms, 59 ms |
+| 9 of 50, at `3c035d579` | 9 on 2 | 240 | 2.8, 17.0 | 56 ms, 725 ms |
+
+The first measured the benchmark more than the heal. Writing a backlog restarts the nodes, which then do six hours of preparation at once,
+in new JVMs. Their VMs had no idle time for four minutes. Just before the heal, a profiled VM spent 2.7 cores in event loops, 2.2 in compilers and
+0.6 in warm-ups. One of three generators fell 48 s behind; the other two had a p99 of 189 and 287 ms. The guess that 90 s would suffice came from version 0.1.0.
+
+**The 50 ms in every 5 s is still missed on shared VMs.** In the third row, one of the three VMs lost 2.5 cores to its host. Two causes remain:
+
+- In the first second, low-priority threads took 3 to 4 cores of a VM, and covered sales had a p99 of 68 ms. In the first storm's profile of the heal,
+  those threads were the compilers (1.4 cores) and merges of allowance segments (0.4). Summing the backlog took 0.1.
+- 18 sales borrowed in the first three seconds, while their backlogs were merging, and waited up to 1 s. They are 0.6% of those 5 s, which leaves
+  only 0.4% for all other slow sales.
+
+In the last row, the two-core VMs still had no idle time at the heal, and threads of normal priority then took 0.9 cores of each.
+Nothing here was changed. Candidates are to defer segment merges during recovery, and to run the reconnection's code in the warm-up.
+
+`peak` and `import` ran on a build between those two commits. The second `peak` ran on processes that were ten minutes old, with idle
+compilers and 3 to 5 idle cores a VM, and was no faster than the first. So compilation does not explain its p99 of 23 ms. About 0.6% of its
+sales borrow, which makes the p99 the covered sales' p99.6; their own p99 was 14 to 24 ms by VM. The calm phase of `import` had 12.9 ms, with 0.09% borrows
+and its generator on a VM of its own.
+
 ## Commits of the published 0.1.0 figures
 
 | Figures in docs/performance.md | Commit |
