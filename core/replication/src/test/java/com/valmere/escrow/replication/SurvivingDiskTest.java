@@ -100,6 +100,24 @@ class SurvivingDiskTest {
     }
 
     @Test
+    void electsALeaderAfterTheSourceLosesTheFirstEntryOfItsTerm() throws IOException {
+        for (int seed = 1; seed <= 10; seed++) {
+            startGroup(seed, RaftSettings.STORE);
+            peers.forEach(SurvivingDiskTest::restartEmpty);
+            promoteSurvivor();
+            // The peers then commit that entry before the source's own disk has it.
+            survivor.host.setSyncTimeMs(20);
+            group.simulator.runUntil(survivor.replica::isLeader);
+
+            survivor.host.losePower();
+            survivor.start();
+
+            group.awaitConvergence();
+            assertThat(group.awaitLeader().stateMachine.ids).isEqualTo(group.acknowledgedIds);
+        }
+    }
+
+    @Test
     void refusesToPromoteAnEmptyDisk() {
         startGroup(RaftSettings.STORE);
         restartEmpty(survivor);
@@ -123,7 +141,11 @@ class SurvivingDiskTest {
     }
 
     private void startGroup(RaftSettings settings) {
-        group = TestGroup.start(1, settings);
+        startGroup(1, settings);
+    }
+
+    private void startGroup(long seed, RaftSettings settings) {
+        group = TestGroup.start(seed, settings);
         survivor = group.awaitLeader();
         peers = group.getOthers(survivor);
         group.commitCommands(50);

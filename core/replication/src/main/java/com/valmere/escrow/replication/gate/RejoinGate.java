@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * CATCHING_UP -> OPEN         the node has committed every entry that the leader had when it was asked
  * OPEN        -> REFILLING    the node's branch of a fork has lost, and is preserved
  * CLOSED      -> REFILLING    an operator has made a peer the group's source; also from CATCHING_UP
- * REFILLING   -> OPEN         as from CATCHING_UP
+ * REFILLING   -> OPEN         as from CATCHING_UP, or the node has new entries that the source has lost
  * </pre>
  *
  * <p>Both peers must answer because either may lead a term that the other has not heard of, by this node's lost vote.
@@ -73,6 +73,7 @@ public final class RejoinGate {
     private boolean isLogLost;
     private boolean isSource;
     private int pollingGeneration;
+    private int catchUpStartTerm;
     private PeerStatus catchUpTarget = PeerStatus.getDefaultInstance();
 
     /** Opens the node's log, and decides whether it can be trusted. */
@@ -223,6 +224,7 @@ public final class RejoinGate {
     /** Enters {@code newState}, and polls the peers for a new target. */
     private void startCatchUp(State newState) {
         state = newState;
+        catchUpStartTerm = log.getTerm();
         catchUpTarget = PeerStatus.getDefaultInstance();
         pollingGeneration++;
         for (NodeId peer : context.id().getGroupMembers()) {
@@ -256,6 +258,8 @@ public final class RejoinGate {
             }
             startRefill();
             owner.handleGateChange();
+        } else if (state == State.REFILLING && status.getIsSource() && isAheadOfSource(status)) {
+            open();
         } else if (state == State.CLOSED) {
             peerStatuses.put(peer, status);
             if (peerStatuses.size() == NodeId.REPLICA_COUNT - 1) {
@@ -266,6 +270,14 @@ public final class RejoinGate {
             catchUpTarget = status;
             checkProgress();
         }
+    }
+
+    /**
+     * A source that lost power may lack entries that it had sent. This node then denies it its vote, so it must be able to
+     * campaign itself. An entry of a term after the refill's start proves that the log has that leader's whole history.
+     */
+    private boolean isAheadOfSource(PeerStatus source) {
+        return log.getLastIndex() > source.getLastIndex() && log.getEntryTerm(log.getLastIndex()) > catchUpStartTerm;
     }
 
     private void leaveClosedState() throws IOException {
