@@ -79,3 +79,12 @@ hosts at once, during a cut), a paused hub, a slow disk and a slow, lossy link.
 | The `remote` run | 397,333 | 81,643 | 2,346 | 12,866 | 16,270 | 63 |
 
 Clock jumps last ran on separate machines at commit `d74255d`, before release 0.1.0.
+
+## Open violations with `--disasters`
+
+Two of the last four runs failed, each on one rule. Neither is fixed.
+
+| Seed | Rule | What the history shows |
+|---|---|---|
+| 1799423381 | `GIFT_CARD_BALANCE_MATCHES_HISTORY` | 787 cards for 786 issues. The extra card's amount is that of an unanswered issue during a store's fork. |
+| 1799428079 | `SIGNUP_IS_UNIQUE` | A store was rebuilt, and the hubs were then restored. Afterwards several signups of one account counted as accepted, one with the mode `partitioned`, and no `duplicate_signup` was listed. The suspect is 1184a34, which salvages every pending signup as accepted. |
