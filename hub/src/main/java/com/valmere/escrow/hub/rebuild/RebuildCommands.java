@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
@@ -106,12 +107,19 @@ final class RebuildCommands {
             }
             BlockDecoder decoder = storage.openExtent(extents.get(index), 0);
             for (RecordedOperation recorded = decoder.readNext(); recorded != null; recorded = decoder.readNext()) {
-                if (recorded.position() <= minCursor && recorded.mode() == Mode.CONNECTED) {
+                if (recorded.position() <= minCursor && isLoggedWhileConnected(recorded)) {
                     return index;
                 }
             }
         }
         return 0;
+    }
+
+    /** A signup or a gift-card issue has the mode of its request, but the position of its decision, which may follow a cut. */
+    private static boolean isLoggedWhileConnected(RecordedOperation recorded) {
+        Operation operation = recorded.request().operation();
+        return recorded.mode() == Mode.CONNECTED
+                && !(operation instanceof Operation.AccountSignup || operation instanceof Operation.GiftCardIssue);
     }
 
     private void addOperation(RecordedOperation recorded) {
