@@ -1321,6 +1321,27 @@ paths:
                   merged_position: {type: integer, format: int64}
                   restart_position: {type: integer, format: int64}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/stores/{store}/salvage-check:
+    get:
+      tags: [hub]
+      operationId: checkSalvage
+      summary: Check that the hubs can salvage a store, before it is fenced
+      description: >-
+        Needs the admin token. Fails with 503 unless every shard has a leader, all three hubs run this release and have
+        the store's history, and that history is readable. Changes nothing.
+      parameters:
+        - $ref: '#/components/parameters/Store'
+      responses:
+        '200':
+          description: The hubs can run every step of a salvage.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [store]
+                properties:
+                  store: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/archive-fork:
     get:
       tags: [hub]

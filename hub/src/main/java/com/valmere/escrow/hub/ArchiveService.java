@@ -117,6 +117,7 @@ final class ArchiveService {
                         .setIsRefilling(isRefilling()));
             case AUDIT -> auditWorker.handleRequest(request.getAudit()).thenApply(response::setAudit);
             case REBUILD_STORE -> recovery.rebuildStore(request).thenApply(response::setRendered);
+            case CHECK_SALVAGE -> recovery.checkSalvage(request).thenApply(response::setRendered);
             case GET_SALVAGE_STATUS ->
                 recovery.getStatus(request.getGetSalvageStatus()).thenApply(response::setRendered);
             case SALVAGE_PAGE -> recovery.salvagePage(request).thenApply(response::setRendered);

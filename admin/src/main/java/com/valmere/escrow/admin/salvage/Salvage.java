@@ -96,6 +96,7 @@ public final class Salvage {
                                         client, SalvageClient.listStoreNodes(store), SalvageEndpoints.CURRENT_LOG),
                                 false)));
 
+        runAll(stores, client::checkSalvage);
         progressListener.accept("Pausing the tills.");
         runAll(stores, this::fenceStore);
         runAll(stores, store -> {

@@ -98,6 +98,16 @@ record SalvageClient(NodeAccess access, Duration timeout) {
         callHubs("PUT", getStorePath(store, ""), null, JsonNode.class);
     }
 
+    /** Throws unless the hubs can run every step that follows the fence. */
+    void checkSalvage(int store) {
+        NodeAccess.Response response =
+                sendUntilAnswered(listHubNodes(), "GET", getStorePath(store, "/salvage-check"), null);
+        if (response.body().path("code").asString("").equals("unknown_path")) {
+            throw new CommandException("a salvage needs this release on all hub nodes.");
+        }
+        parseBody(response, JsonNode.class);
+    }
+
     void fenceStore(int store, long position) {
         callHubs("POST", getStorePath(store, "/fence?position=" + position), null, JsonNode.class);
     }

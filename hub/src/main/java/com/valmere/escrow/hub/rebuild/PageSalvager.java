@@ -94,10 +94,14 @@ record PageSalvager(
         });
     }
 
-    private static void requireMerged(int store, List<MergedBranches> shards) {
+    static void requireCurrentRelease(List<MergedBranches> shards) {
         if (shards.stream().anyMatch(MergedBranches::getIsVersion1)) {
             throw new UnavailableException("a salvage needs this release on all hub nodes");
         }
+    }
+
+    private static void requireMerged(int store, List<MergedBranches> shards) {
+        requireCurrentRelease(shards);
         if (!isMerged(shards)) {
             throw new Problem(409, "conflict", "POST /v1/stores/" + store + "/rebuild?resync=merge must succeed first");
         }

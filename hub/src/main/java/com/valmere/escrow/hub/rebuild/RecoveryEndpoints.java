@@ -41,6 +41,7 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                 List.of("resync", "salvaged_logs"),
                 this::rebuildStore);
         routes.add("GET", "/v1/stores/{store}/salvage", Routes.Access.READ, this::getStatus);
+        routes.add("GET", "/v1/stores/{store}/salvage-check", Routes.Access.ADMIN, this::checkSalvage);
         routes.add("GET", "/v1/stores/{store}/archive-fork", Routes.Access.READ, this::detectFork);
         routes.add(
                 "GET",
@@ -74,6 +75,11 @@ record RecoveryEndpoints(HistoryClient client, int shardCount) {
                         Keys.getHomeShard(store, shardCount),
                         HistoryRequest.newBuilder().setGetSalvageStatus(store).build())
                 .thenApply(response -> RenderedResponses.toHttp(response.getRendered()));
+    }
+
+    private CompletableFuture<HttpResponse> checkSalvage(HttpRequest request) {
+        int store = QueryParameters.getStore(request);
+        return callCoordinator(store, HistoryRequest.newBuilder().setCheckSalvage(store));
     }
 
     private CompletableFuture<HttpResponse> detectFork(HttpRequest request) {

@@ -23,6 +23,7 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -101,6 +102,13 @@ public final class RecoveryService {
                 .addAllSalvagedLogIds(request.getSalvagedLogIdsList())
                 .build();
         return runStep(request.getRebuildStore(), request, store -> rebuilder.rebuildStore(store, restartPoint));
+    }
+
+    public CompletableFuture<RenderedResponse> checkSalvage(HistoryRequest request) {
+        return runStep(
+                request.getCheckSalvage(),
+                request,
+                store -> rebuilder.checkRebuild(store).thenApply(_ -> Map.of("store", store)));
     }
 
     public CompletableFuture<RenderedResponse> salvagePage(HistoryRequest request) {

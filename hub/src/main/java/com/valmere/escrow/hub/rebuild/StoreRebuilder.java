@@ -13,6 +13,7 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Problem;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -29,6 +30,39 @@ record StoreRebuilder(
         HistoryDigests digests,
         ForkRepairer forks,
         PendingLineBooker pendingLines) {
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final int MAX_POLL_COUNT = 100;
+
+    /**
+     * Fails unless every shard has a leader, all three hubs replicate the store's history, and this node can derive a rebuild from it.
+     * Changes nothing, so the store may be connected.
+     */
+    CompletableFuture<?> checkRebuild(int store) {
+        return readPositions(store)
+                .thenCompose(positions -> awaitReplication(store, Collections.max(positions), MAX_POLL_COUNT))
+                .thenCompose(_ -> sessions.readBranches(store))
+                .thenCompose(shards -> {
+                    PageSalvager.requireCurrentRelease(shards);
+                    return deriveCommands(
+                            store,
+                            shards,
+                            createRestartPoint(shards, storage.getPosition(store))
+                                    .build());
+                });
+    }
+
+    private CompletableFuture<Void> awaitReplication(int store, long position, int remainingPollCount) {
+        return readPositions(store).thenCompose(positions -> {
+            if (Collections.min(positions) >= position) {
+                return CompletableFuture.completedFuture(null);
+            }
+            if (remainingPollCount == 0) {
+                throw createPositionMismatch(store, positions);
+            }
+            return Futures.createTimer(context.loop(), POLL_INTERVAL_MS)
+                    .thenCompose(_ -> awaitReplication(store, position, remainingPollCount - 1));
+        });
+    }
 
     /** @param partialRestartPoint has the target and the salvaged logs */
     CompletableFuture<RebuiltStore> rebuildStore(int store, RestartPoint partialRestartPoint) {
@@ -69,28 +103,54 @@ record StoreRebuilder(
 
     /** Needs all three hubs: one that is down may hold operations that the others lack. */
     private CompletableFuture<Long> readAgreedPosition(int store) {
+        return readPositions(store).thenApply(positions -> {
+            if (positions.stream().anyMatch(position -> position != storage.getPosition(store))) {
+                throw createPositionMismatch(store, positions);
+            }
+            return storage.getPosition(store);
+        });
+    }
+
+    private CompletableFuture<List<Long>> readPositions(int store) {
         return Futures.awaitAll(context.id().getGroupMembers().stream()
-                        .map(node -> client.getPositions(node).thenApply(positions -> positions.get(store))))
-                .thenApply(positions -> {
-                    if (positions.stream().anyMatch(position -> position != storage.getPosition(store))) {
-                        throw new UnavailableException(
-                                "the hubs have archived store " + store + " through different positions: " + positions);
-                    }
-                    return storage.getPosition(store);
-                });
+                .map(node -> client.getPositions(node).thenApply(positions -> positions.get(store))));
+    }
+
+    private static UnavailableException createPositionMismatch(int store, List<Long> positions) {
+        return new UnavailableException(
+                "the hubs have archived store " + store + " through different positions: " + positions);
+    }
+
+    private static long getMergedPosition(List<MergedBranches> shards, long archivedPosition) {
+        return shards.stream()
+                .mapToLong(shard -> shard.getSession().getCursor())
+                .reduce(archivedPosition, Math::max);
+    }
+
+    private static RestartPoint.Builder createRestartPoint(List<MergedBranches> shards, long archivedPosition) {
+        long epoch = shards.stream()
+                .mapToLong(shard -> shard.getSession().getEpoch())
+                .reduce(0, Math::max);
+        return Generations.createNextRestartPoint(getMergedPosition(shards, archivedPosition), epoch)
+                .setArchivedPosition(archivedPosition);
+    }
+
+    private CompletableFuture<List<ShardReconciler.Result>> deriveCommands(
+            int store, List<MergedBranches> shards, RestartPoint restartPoint) {
+        ArchivedHistory history =
+                new ArchivedHistory(storage, storage.getExtents(store, 0, restartPoint.getArchivedPosition()));
+        return Futures.awaitAll(IntStream.range(0, shards.size())
+                        .mapToObj(index -> sessions.readRecords(index + 1, shards.get(index))))
+                .thenCompose(records -> context.loop()
+                        .runInBackground(() ->
+                                new RebuildCommands(shards, records, history, digests).readHistory(restartPoint)));
     }
 
     private CompletableFuture<RebuiltStore> rebuildFrom(
             int store, List<MergedBranches> shards, long archivedPosition, RestartPoint partialRestartPoint) {
-        long mergedPosition = shards.stream()
-                .mapToLong(shard -> shard.getSession().getCursor())
-                .reduce(archivedPosition, Math::max);
-        long epoch = shards.stream()
-                .mapToLong(shard -> shard.getSession().getEpoch())
-                .reduce(0, Math::max);
-        RestartPoint restartPoint = Generations.createNextRestartPoint(mergedPosition, epoch)
+        long mergedPosition = getMergedPosition(shards, archivedPosition);
+        RestartPoint restartPoint = createRestartPoint(shards, archivedPosition)
                 .mergeFrom(partialRestartPoint)
-                .setArchivedPosition(archivedPosition)
                 .build();
         if (isRepetition(shards, restartPoint)) {
             long reportedPosition = shards.stream()
@@ -102,12 +162,7 @@ record StoreRebuilder(
                     reportedPosition,
                     shards.getFirst().getSession().getCursor()));
         }
-        ArchivedHistory history = new ArchivedHistory(storage, storage.getExtents(store, 0, archivedPosition));
-        return Futures.awaitAll(IntStream.range(0, shards.size())
-                        .mapToObj(index -> sessions.readRecords(index + 1, shards.get(index))))
-                .thenCompose(records -> context.loop()
-                        .runInBackground(
-                                () -> new RebuildCommands(shards, records, history, digests).readHistory(restartPoint)))
+        return deriveCommands(store, shards, restartPoint)
                 .thenCompose(results -> Futures.awaitAll(IntStream.range(0, shards.size())
                         .mapToObj(index -> submitResult(index + 1, shards.get(index), results.get(index)))))
                 .thenApply(_ -> new RebuiltStore(store, archivedPosition, mergedPosition, restartPoint.getPosition()));

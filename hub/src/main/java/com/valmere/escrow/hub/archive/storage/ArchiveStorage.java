@@ -269,7 +269,8 @@ public final class ArchiveStorage {
             }
             return readFile(extent, reader, getHeader);
         }
-        if (!file.equals(extent) && getHeader.apply(content).getIsPruned()) {
+        if (file.afterPosition() != extent.blockAfterPosition()
+                && getHeader.apply(content).getIsPruned()) {
             throw new IOException(extent + " was pruned during the read");
         }
         return content;

@@ -1,0 +1,87 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repair either completes with every operation, or fails before it stops a store. */
+class RepairCompletionTest extends SalvageFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargeQueuedBeforeALateDecisionRuns(boolean isGiftCard) throws IOException {
+        SimulatedNetwork.Cut replyFilter = simulator
+                .getNetwork()
+                .addFilter((sender, recipient, channel, _) ->
+                        sender.role() != NodeId.Role.HUB || !isStore(recipient, 1) || channel == Channel.ARCHIVE);
+        Request intent = isGiftCard
+                ? createWrite(1, "/v1/gift-cards", Map.of("amount", 500))
+                : createWrite(1, "/v1/accounts", Map.of("account", "99"));
+        client.send(intent, _ -> {});
+        simulator.runFor(SETTLE_TIME_MS);
+        client.await(createCharge(10));
+        simulator.runFor(UPLOAD_TIME_MS);
+        // The sale that is not archived keeps the store in recovery, so the charge stays queued.
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        sellItems(1, 1);
+        replyFilter.heal();
+        client.await(intent);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        uploadFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listArchivedSequences()).containsExactly(2L, 3L, 1L);
+        assertThat(supplierRequestCount).isZero();
+
+        STORE_NODES.forEach(this::destroyNode);
+        reportFilter.heal();
+        rebuildStore(List.of());
+
+        assertThat(supplierRequestCount).isOne();
+    }
+
+    @Test
+    void salvageCompletesAfterAnEarlierSalvageIsPruned() {
+        sellItems(1, 1);
+        sellItems(1, 1);
+        salvageStore();
+        sellItems(1, 1);
+        simulator.runFor(COMPACTION_TIME_MS);
+        shiftWallClocks(cluster.getNodeIds(), 10);
+        assertThat(pruneHistory(7)).isEqualTo(3);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        salvageStore();
+
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertBalances(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void salvageWithoutAHubLeavesTheStoreSelling(int hub) {
+        sellItems(1, 1);
+        listHubNodes().stream()
+                .filter(node -> node.replica() == hub)
+                .forEach(node -> simulator.getHost(node).crash());
+
+        assertThatThrownBy(this::salvageStore).isInstanceOf(CommandException.class);
+
+        assertThat(client.await(Request.ofGet(STORE_NODES, "/v1/status"))
+                        .get("mode")
+                        .asString())
+                .isEqualTo("connected");
+        sellItems(1, 1);
+    }
+}
