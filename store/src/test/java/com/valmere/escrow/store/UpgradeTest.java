@@ -33,6 +33,20 @@ class UpgradeTest {
     }
 
     @Test
+    void aStoreRisesOnlyToTheVersionOfItsOldestShard() {
+        store.hubs.setFormatVersion(FormatVersion.V3);
+        store.hubs.shards.getLast().formatVersion = FormatVersion.V2;
+        store.simulator.runFor(4_000);
+        assertThat(store.getState(store.getLeader()).getFormatVersion()).isEqualTo(FormatVersion.V2);
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("connected");
+
+        store.hubs.setFormatVersion(FormatVersion.V3);
+        store.simulator.runFor(4_000);
+
+        assertThat(store.getState(store.getLeader()).getFormatVersion()).isEqualTo(FormatVersion.V3);
+    }
+
+    @Test
     void aStoreWaitsForANodeWhoseVersionItsLeaderHasNotHeard() {
         StoreFixture.MEMBERS.forEach(member -> store.getHost(member).crash());
         StoreFixture.MEMBERS.subList(0, 2).forEach(store::startNode);

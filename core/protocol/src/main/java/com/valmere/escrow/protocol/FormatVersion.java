@@ -9,8 +9,12 @@ public final class FormatVersion {
     public static final int NONE = 0;
     /** Has no stock records and no standby parts. */
     public static final int V1 = 1;
+    /** Release 0.2.0. */
+    public static final int V2 = 2;
+    /** Release 0.3.0. */
+    public static final int V3 = 3;
 
-    public static final int CURRENT = 2;
+    public static final int CURRENT = V3;
 
     private FormatVersion() {}
 

@@ -43,15 +43,15 @@ record CheckpointFile(Disk directory) {
     void writeCheckpoint(FinderCheckpoint checkpoint) throws IOException {
         ByteString message = checkpoint.toByteString();
         ByteBuffer content = ByteBuffer.allocate(PREFIX_SIZE_BYTES + message.size())
-                .put((byte) FormatVersion.CURRENT)
+                .put((byte) FormatVersion.V2)
                 .putInt(Checksums.computeChecksum(message));
         message.copyTo(content);
         DiskFiles.replaceFile(directory, FILE_NAME, FILE_NAME + ".tmp", file -> file.write(0, content.flip()));
     }
 
     private static FinderCheckpoint parseCheckpoint(ByteBuffer content) throws IOException {
-        if (content.remaining() < PREFIX_SIZE_BYTES || content.get() != FormatVersion.CURRENT) {
-            throw new IOException("the file has no prefix of version " + FormatVersion.CURRENT);
+        if (content.remaining() < PREFIX_SIZE_BYTES || content.get() != FormatVersion.V2) {
+            throw new IOException("the file has no prefix of version " + FormatVersion.V2);
         }
         int expectedChecksum = content.getInt();
         if (Checksums.computeChecksum(content) != expectedChecksum) {

@@ -101,8 +101,8 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     /** Returns false if merging {@code report} now would change nothing, so that it needs no Raft command. */
     public boolean changesState(Report report) {
-        // A replica of version 1 would misread the sums of version 2.
-        if (shard.settings.isVersion1() && report.getFormatVersion() > FormatVersion.V1) {
+        // A replica of an earlier version would misread the report's sums.
+        if (report.getFormatVersion() > getEffectiveFormatVersion()) {
             return false;
         }
         return shard.reportMerger.changesState(report) || shard.divergences.hasNewDivergence(report);
@@ -121,7 +121,7 @@ public final class Ledger implements StateMachine<CommandResult> {
                 .setMergedPosition(session.getMergedPosition())
                 .setLedgerIndex(getAppliedIndex());
         if (!shard.settings.isVersion1()) {
-            reply.setFormatVersion(FormatVersion.CURRENT)
+            reply.setFormatVersion(getEffectiveFormatVersion())
                     .setAppliedDirective(session.getDirectives().getAppliedNumber());
         }
         if (!session.getFragments().getReports().isEmpty()) {
@@ -238,6 +238,11 @@ public final class Ledger implements StateMachine<CommandResult> {
     public void reset() throws IOException {
         recordFile.restoreImage(RecordFileImage.getDefaultInstance());
         replaceShard(createInitialShard());
+    }
+
+    /** A shard that has applied no command starts at the current version. */
+    private int getEffectiveFormatVersion() {
+        return FormatVersion.selectVersion(getFormatVersion(), FormatVersion.V1);
     }
 
     private Shard createInitialShard() {

@@ -31,7 +31,7 @@ final class LedgerSnapshot implements Snapshot {
         int version = data.readInt();
         switch (version) {
             case FormatVersion.V1 -> shard.table.readVersion1From(data);
-            case FormatVersion.CURRENT -> shard.table.readFrom(data);
+            case FormatVersion.V2, FormatVersion.V3 -> shard.table.readFrom(data);
             default ->
                 throw new IOException(
                         "the ledger snapshot has version " + version + ", expected 1 to " + FormatVersion.CURRENT);
@@ -44,7 +44,7 @@ final class LedgerSnapshot implements Snapshot {
     @Override
     public void writeTo(OutputStream output) throws IOException {
         DataOutputStream data = new DataOutputStream(output);
-        data.writeInt(FormatVersion.CURRENT);
+        data.writeInt(Math.max(FormatVersion.V2, image.getFormatVersion()));
         frozenTable.writeTo(data);
         image.writeDelimitedTo(data);
     }

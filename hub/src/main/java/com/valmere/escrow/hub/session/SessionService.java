@@ -202,8 +202,8 @@ public final class SessionService {
 
     private void submitTickIfNeeded() {
         // An idle shard needs a command to record its upgrade, for which the stores wait.
-        boolean isUpgradeDue =
-                ledger.getFormatVersion() == FormatVersion.V1 && submitter.getFormatVersion() > FormatVersion.V1;
+        boolean isUpgradeDue = ledger.getFormatVersion() != FormatVersion.NONE
+                && submitter.getFormatVersion() > ledger.getFormatVersion();
         if (replica.isLeader() && !hasSubmittedTick && (ledger.needsTick() || isUpgradeDue)) {
             hasSubmittedTick = true;
             LedgerCommand tick = LedgerCommand.newBuilder()

@@ -28,8 +28,8 @@ class LedgerFormatTest {
         ledger.apply(1, ByteString.fromHex("5a0208077801"));
 
         assertThat(ledger.getStores()).containsExactly(7);
-        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087803")))
-                .hasMessage("the ledger command at index 2 has format version 3, expected 1 to 2");
+        assertThatThrownBy(() -> ledger.apply(2, ByteString.fromHex("5a0208087804")))
+                .hasMessage("the ledger command at index 2 has format version 4, expected 1 to 3");
     }
 
     /**

@@ -50,13 +50,13 @@ final class VersionSelector {
         if (stateVersion == FormatVersion.CURRENT) {
             return stateVersion;
         }
+        int version = FormatVersion.selectVersion(stateVersion, replica.getGroupFormatVersion());
         for (int shardVersion : shardVersions) {
             // A new store commits at the first reply, so it cannot wait for those of the other shards.
-            if (shardVersion == FormatVersion.V1
-                    || (shardVersion == FormatVersion.NONE && stateVersion != FormatVersion.NONE)) {
-                return FormatVersion.V1;
+            if (shardVersion != FormatVersion.NONE || stateVersion != FormatVersion.NONE) {
+                version = Math.min(version, shardVersion);
             }
         }
-        return FormatVersion.selectVersion(stateVersion, replica.getGroupFormatVersion());
+        return Math.max(stateVersion, version);
     }
 }

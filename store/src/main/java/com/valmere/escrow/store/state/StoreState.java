@@ -129,6 +129,11 @@ public final class StoreState {
         return formatVersion > FormatVersion.V1;
     }
 
+    /** Returns whether commands have the effects that {@code version} introduced. Thread-safe. */
+    public boolean isAtLeast(int version) {
+        return formatVersion >= version;
+    }
+
     public int getShardCount() {
         return sessions.size();
     }

@@ -71,9 +71,8 @@ public final class Block {
             throw new MalformedBlockException("input size " + input.size() + " is below the block prefix size");
         }
         int version = input.byteAt(0);
-        if (version < FormatVersion.V1 || version > FormatVersion.CURRENT) {
-            throw new MalformedBlockException(
-                    "block version is " + version + ", expected 1 to " + FormatVersion.CURRENT);
+        if (version < FormatVersion.V1 || version > FormatVersion.V2) {
+            throw new MalformedBlockException("block version is " + version + ", expected 1 to " + FormatVersion.V2);
         }
         int headerSizeBytes = readInt(input, HEADER_SIZE_OFFSET);
         if (headerSizeBytes < 0 || headerSizeBytes > MAX_SIZE_BYTES) {

@@ -120,7 +120,7 @@ public final class BlockEncoder {
         }
         getWriter(Column.FLAGS).add(flags);
         if ((flags & ~Flags.VERSION_1_MASK) != 0) {
-            version = FormatVersion.CURRENT;
+            version = FormatVersion.V2;
         }
         if ((flags & Flags.HAS_ORIGINAL) != 0) {
             header.setReversalCount(header.getReversalCount() + 1);

@@ -48,7 +48,7 @@ class BlockTest {
         List<RecordedOperation> operations = new RandomOperations(1, version).createOperations(100);
         ByteString encoded = encodeBlock(0, operations).getBytes();
         Path file = Path.of("src/test/resources/com/valmere/escrow/protocol/block/version-" + version + ".block");
-        if (Boolean.getBoolean("escrow.updateGolden") && version == FormatVersion.CURRENT) {
+        if (Boolean.getBoolean("escrow.updateGolden") && version == FormatVersion.V2) {
             Files.write(file, encoded.toByteArray());
         }
 
@@ -166,7 +166,7 @@ class BlockTest {
             }
             try {
                 List<RecordedOperation> decoded =
-                        decodeBlocks(List.of(Block.assemble(FormatVersion.CURRENT, header, ByteString.copyFrom(body))));
+                        decodeBlocks(List.of(Block.assemble(FormatVersion.V2, header, ByteString.copyFrom(body))));
                 assertThat(decoded).allMatch(recorded -> recorded.position() <= original.getLastPosition());
             } catch (MalformedBlockException e) {
                 rejectedCount++;

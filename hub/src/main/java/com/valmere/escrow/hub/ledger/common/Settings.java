@@ -47,6 +47,11 @@ public final class Settings {
         return formatVersion == FormatVersion.V1;
     }
 
+    /** Returns whether the current command has the effects that {@code version} introduced. */
+    public boolean isAtLeast(int version) {
+        return formatVersion >= version;
+    }
+
     public LedgerSettings getValues() {
         return values;
     }
