@@ -1,6 +1,7 @@
 package com.valmere.escrow.transport.http;
 
 import com.valmere.escrow.runtime.http.HttpResponse;
+import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.runtime.router.Router;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -29,6 +30,9 @@ final class Exchange {
     /** Whether the body counts against its size class in the {@link BodyBudget}. */
     boolean isHandlerReserved;
 
+    /** The bytes of the response that count against the {@link ResponseBudget}. */
+    int reservedResponseBytes;
+
     /** The Content-Length of a valid head, or 0. */
     long declaredSizeBytes;
 
@@ -45,6 +49,11 @@ final class Exchange {
         this.head = head;
         this.deadlineMs = deadlineMs;
         this.isLast = !HttpUtil.isKeepAlive(head);
+    }
+
+    /** Whether the request was admitted with a token that permits more than the metrics. */
+    boolean hasApiToken() {
+        return match != null && match.getAccess() != Access.PUBLIC && match.getAccess() != Access.ANY_TOKEN;
     }
 
     int getBodySizeBytes() {

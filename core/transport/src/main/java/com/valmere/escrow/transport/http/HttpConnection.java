@@ -5,10 +5,7 @@ import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.transport.NettyEventLoop;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
@@ -17,13 +14,13 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP/1.1 connection. Pipelined requests start in order, run concurrently and are answered in order. A request is
- * routed and authorized from its head, so a body is buffered only for an accepted token.
+ * One HTTP/1.1 connection. A pipelined request starts only when the socket has taken the previous response, so requests
+ * take effect in order, and a connection holds one response at most. A request is routed and authorized from its head,
+ * so a body is buffered only for an accepted token.
  *
  * <p>Confined to the thread of its channel, which the {@link ThreadSelector} may change between two requests.
  */
@@ -36,14 +33,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpLimits limits;
     private final SocketChannel channel;
     private final boolean isOverConnectionLimit;
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
     private final RequestDecoder decoder = new RequestDecoder(this::isFull);
+
+    /** The exchange whose response the socket has not yet taken. */
+    private @Nullable Exchange current;
 
     /** The exchange whose body is arriving. */
     private @Nullable Exchange receiving;
 
     private long idleDeadlineMs;
-    private boolean isFlushRequested;
+    private boolean isAuthenticated;
     private boolean isDiscardingInput;
     private boolean isMoving;
 
@@ -77,16 +76,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        requestFlush();
-    }
-
-    @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (receiving != null) {
             rejectAndClose(receiving, new Problem(400, "malformed_request", "the connection closed in mid-request"));
         }
-        server.removeConnection(this);
+        server.getConnectionSlots().removeConnection(this);
     }
 
     @Override
@@ -96,6 +90,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     RequestDecoder getDecoder() {
         return decoder;
+    }
+
+    /** May be called on any thread. */
+    void close() {
+        runOnOwnThread(channel::close);
     }
 
     /** May be called on any thread. Follows the channel if it moves before {@code task} runs. */
@@ -108,10 +107,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void checkTimeouts(long nowMs) {
-        for (Exchange exchange : exchanges) {
-            if (exchange.response != null || nowMs < exchange.deadlineMs) {
-                continue;
+        Exchange exchange = current;
+        if (exchange == null || exchange.response != null) {
+            if (nowMs >= idleDeadlineMs) {
+                channel.close();
             }
+        } else if (nowMs >= exchange.deadlineMs) {
             String timeout = " within " + limits.requestTimeoutMs() + " ms";
             if (exchange == receiving) {
                 rejectAndClose(exchange, new Problem(408, "request_timeout", "the body did not arrive" + timeout));
@@ -119,18 +120,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 respond(exchange, new Problem(503, "outcome_unknown", "no outcome" + timeout).toResponse());
             }
         }
-        if (nowMs >= idleDeadlineMs && (exchanges.isEmpty() || !channel.isWritable())) {
-            channel.close();
-        }
     }
 
     private void readHead(HttpRequest head) {
         Exchange exchange = new Exchange(head, loop.getMonotonicTimeMs() + limits.requestTimeoutMs());
-        exchanges.add(exchange);
+        current = exchange;
         receiving = exchange;
-        if (exchanges.size() >= HttpLimits.MAX_PIPELINED_REQUEST_COUNT) {
-            channel.config().setAutoRead(false);
-        }
         if (head.decoderResult().isFailure()) {
             rejectAndClose(
                     exchange,
@@ -157,7 +152,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             respond(exchange, problem.toResponse());
             return;
         }
-        if (isContinueExpected && exchanges.size() == 1) {
+        if (!isAuthenticated && exchange.hasApiToken()) {
+            isAuthenticated = true;
+            server.getConnectionSlots().markAuthenticated(this);
+        }
+        if (isContinueExpected) {
             channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), "HTTP/1.1 100 Continue\r\n\r\n"));
         }
     }
@@ -213,78 +212,68 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         isDiscardingInput = true;
         receiving = null;
         respond(exchange, problem.toResponse());
-        if (exchanges.isEmpty()) {
-            closeAfter(channel.writeAndFlush(Unpooled.EMPTY_BUFFER));
+        if (current == null) {
+            closeAfterLinger();
         }
     }
 
     /** The first response counts: a handler may still answer after its timeout. */
     private void respond(Exchange exchange, HttpResponse response) {
-        if (exchange.response == null) {
-            exchange.response = response;
-            server.finishRequest(exchange, response.status());
-            requestFlush();
-        }
-    }
-
-    private void requestFlush() {
-        if (!isFlushRequested) {
-            isFlushRequested = true;
-            Runnable flushTask = () -> runOnOwnThread(this::flush);
-            if (loop.isLoopThread()) {
-                loop.requestFlush(flushTask);
-            } else {
-                channel.eventLoop().execute(flushTask);
-            }
-        }
-    }
-
-    private void flush() {
-        isFlushRequested = false;
-        for (Exchange exchange = exchanges.peek();
-                exchange != null && exchange.response != null && channel.isWritable();
-                exchange = exchanges.peek()) {
-            exchanges.remove();
-            idleDeadlineMs = loop.getMonotonicTimeMs() + limits.idleTimeoutMs();
-            ByteBuf message = exchange.encodeResponse(exchange.response, channel.alloc());
-            if (exchange.isLast) {
-                closeAfter(channel.write(message));
-            } else {
-                channel.write(message, channel.voidPromise());
-            }
-        }
-        channel.flush();
-        boolean hasCapacity = exchanges.size() < HttpLimits.MAX_PIPELINED_REQUEST_COUNT && channel.isWritable();
-        if (isMoving) {
+        if (exchange.response != null) {
             return;
         }
-        channel.config().setAutoRead((hasCapacity && !decoder.hasUndecodedInput()) || isDiscardingInput);
+        HttpResponse admitted = server.getResponseBudget().admitResponse(exchange, response);
+        exchange.response = admitted;
+        idleDeadlineMs = loop.getMonotonicTimeMs() + limits.idleTimeoutMs();
+        server.finishRequest(exchange, admitted.status());
+        Runnable writeTask = () -> channel.writeAndFlush(exchange.encodeResponse(admitted, channel.alloc()))
+                .addListener(_ -> finishExchange(exchange));
+        if (loop.isLoopThread()) {
+            loop.requestFlush(writeTask);
+        } else {
+            channel.eventLoop().execute(writeTask);
+        }
+    }
+
+    private void finishExchange(Exchange exchange) {
+        server.getResponseBudget().releaseResponse(exchange);
+        current = null;
+        if (exchange.isLast) {
+            closeAfterLinger();
+        }
+        resumeReading();
+    }
+
+    /** Defers its work to tasks, because the caller may be part of a read. */
+    private void resumeReading() {
+        if (isMoving || isFull()) {
+            return;
+        }
         if (decoder.hasUndecodedInput()) {
-            if (hasCapacity) {
-                channel.eventLoop().execute(() -> runOnOwnThread(this::resumeDecoding));
-            }
-        } else if (exchanges.isEmpty() && server.getThreadSelector().shouldMove()) {
-            // In a task of its own, because this flush may be part of a read.
+            channel.eventLoop().execute(() -> runOnOwnThread(this::resumeDecoding));
+            return;
+        }
+        channel.config().setAutoRead(true);
+        if (server.getThreadSelector().shouldMove()) {
             channel.eventLoop().execute(() -> runOnOwnThread(this::moveIfIdle));
         }
     }
 
-    /** The body of the last request that fits is still decoded. */
+    /** The body of the current request is still decoded. */
     private boolean isFull() {
-        return exchanges.size() >= HttpLimits.MAX_PIPELINED_REQUEST_COUNT && receiving == null && !isDiscardingInput;
+        return current != null && receiving == null && !isDiscardingInput;
     }
 
     private void resumeDecoding() {
         if (channel.isActive()) {
             decoder.resumeDecoding(channel.pipeline().context(decoder));
-            requestFlush();
+            // Without reading, the handler would not notice that its client has closed the connection.
+            channel.config().setAutoRead(!decoder.hasUndecodedInput());
         }
     }
 
     private void moveIfIdle() {
-        boolean hasUnsentOutput =
-                channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
-        if (isMoving || isDiscardingInput || hasUnsentOutput || !exchanges.isEmpty()) {
+        if (isMoving || isDiscardingInput || current != null || decoder.hasUndecodedInput()) {
             return;
         }
         isMoving = true;
@@ -295,16 +284,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                         .register(channel)
                         .addListener(_ -> {
                             isMoving = false;
-                            requestFlush();
+                            resumeReading();
                         }));
     }
 
-    private void closeAfter(ChannelFuture lastWrite) {
+    private void closeAfterLinger() {
         isDiscardingInput = true;
-        lastWrite.addListener(_ -> {
-            channel.shutdownOutput();
-            channel.eventLoop().schedule(() -> channel.close(), LINGER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        });
+        channel.shutdownOutput();
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
     private Problem createBodySizeProblem() {

@@ -3,9 +3,10 @@ package com.valmere.escrow.transport.http;
 /**
  * What an HTTP server accepts.
  *
- * @param maxConnectionCount a further connection gets 429 and is closed
+ * @param maxConnectionCount a further connection replaces one without a token, or else gets 429 and is closed
  * @param maxPendingRequestCount requests received and not yet answered; a further one gets 429
- * @param maxPendingBodyBytes the total body size of those requests; a further one gets 429
+ * @param maxPendingBodyBytes the total body size of those requests; a further one gets 429. Also the limit of each
+ *     class of the {@link ResponseBudget}
  * @param maxSizeClassBytes the total body size of the requests in handlers, for each size class of {@link BodyBudget}
  * @param idleTimeoutMs how long a connection may go without a complete request head, or without reading its responses
  * @param requestTimeoutMs how long a body may take to arrive, and then how long a handler may take
@@ -25,7 +26,4 @@ public record HttpLimits(
     static final int MAX_REQUEST_LINE_SIZE_BYTES = 16 << 10;
 
     static final int MAX_HEADERS_SIZE_BYTES = 16 << 10;
-
-    /** A connection with this many unanswered requests is not read until one is answered. */
-    static final int MAX_PIPELINED_REQUEST_COUNT = 128;
 }

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleConsumer;
@@ -31,11 +30,12 @@ public final class HttpServer {
     private final Supplier<Authenticator> authenticator;
     private final Metrics metrics;
     private final ThreadSelector threadSelector;
-    private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
     private final Map<Integer, LongConsumer> responseCounters = new ConcurrentHashMap<>();
     private final Map<String, DoubleConsumer> durationHistograms = new ConcurrentHashMap<>();
     private final AtomicInteger pendingRequestCount = new AtomicInteger();
     private final BodyBudget bodyBudget;
+    private final ResponseBudget responseBudget;
+    private final ConnectionSlots connectionSlots;
 
     public HttpServer(
             NettyEventLoop loop,
@@ -58,26 +58,26 @@ public final class HttpServer {
         this.router = router;
         this.limits = limits;
         this.bodyBudget = new BodyBudget(limits);
+        this.responseBudget = new ResponseBudget(limits.maxPendingBodyBytes());
+        this.connectionSlots = new ConnectionSlots(limits.maxConnectionCount());
         this.authenticator = authenticator;
         this.metrics = metrics;
-        metrics.registerGauge("escrow_http_connections", "Open HTTP connections.", connections::size);
+        metrics.registerGauge("escrow_http_connections", "Open HTTP connections.", connectionSlots::getConnectionCount);
         metrics.registerGauge("escrow_http_pending_requests", "Requests not yet answered.", pendingRequestCount::get);
         loop.scheduleRepeatedly(limits.requestTimeoutMs() / TIMEOUT_CHECKS_PER_REQUEST_TIMEOUT, this::checkTimeouts);
     }
 
     /** Takes over a connection that the node's HTTP port accepted. */
     public void acceptConnection(SocketChannel channel, boolean isTls) {
-        if (connections.size() >= 2 * limits.maxConnectionCount()) {
-            // The connections that wait for their 429 are bounded too.
+        HttpConnection connection = connectionSlots.addConnection(
+                isOverLimit -> new HttpConnection(this, loop, limits, channel, isOverLimit));
+        if (connection == null) {
             channel.close();
             return;
         }
         if (isTls) {
             channel.pipeline().addLast(authenticator.get().createHttpsHandler(channel.alloc()));
         }
-        HttpConnection connection =
-                new HttpConnection(this, loop, limits, channel, connections.size() >= limits.maxConnectionCount());
-        connections.add(connection);
         channel.pipeline().addLast(connection.getDecoder(), connection);
     }
 
@@ -126,8 +126,12 @@ public final class HttpServer {
         }
     }
 
-    void removeConnection(HttpConnection connection) {
-        connections.remove(connection);
+    ResponseBudget getResponseBudget() {
+        return responseBudget;
+    }
+
+    ConnectionSlots getConnectionSlots() {
+        return connectionSlots;
     }
 
     Problem createSizeClassProblem() {
@@ -168,6 +172,8 @@ public final class HttpServer {
 
     private void checkTimeouts() {
         long nowMs = loop.getMonotonicTimeMs();
-        connections.forEach(connection -> connection.runOnOwnThread(() -> connection.checkTimeouts(nowMs)));
+        connectionSlots
+                .listConnections()
+                .forEach(connection -> connection.runOnOwnThread(() -> connection.checkTimeouts(nowMs)));
     }
 }

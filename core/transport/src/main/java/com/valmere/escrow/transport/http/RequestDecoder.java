@@ -41,7 +41,9 @@ final class RequestDecoder extends HttpRequestDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
         hasUndecodedInput = isConnectionFull.getAsBoolean();
-        if (!hasUndecodedInput) {
+        if (hasUndecodedInput) {
+            context.channel().config().setAutoRead(false);
+        } else {
             super.decode(context, input, output);
         }
     }

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpServerTest {
     private static final TestCredentials CREDENTIALS = new TestCredentials();
@@ -148,7 +149,7 @@ class HttpServerTest {
     void answersPipelinedRequestsInOrder() throws Exception {
         startServer(LIMITS, false);
         RawHttpClient client = connect().send(DEFERRED_REQUEST);
-        int requestCount = 3 * HttpLimits.MAX_PIPELINED_REQUEST_COUNT;
+        int requestCount = 384;
         for (int i = 0; i < requestCount; i++) {
             client.send(formatPost("request " + i));
         }
@@ -162,9 +163,9 @@ class HttpServerTest {
     }
 
     @Test
-    void startsNoRequestBeyondThePipelineLimitUntilTheClientReads() throws Exception {
+    void startsNoPipelinedRequestUntilTheClientReads() throws Exception {
         startServer(LIMITS, false);
-        int requestCount = 6 * HttpLimits.MAX_PIPELINED_REQUEST_COUNT;
+        int requestCount = 768;
         RawHttpClient client = connect();
         // Netty doubles its read buffer with each read that fills it.
         client.send(("POST /PUBLIC HTTP/1.1\nPadding: " + "x".repeat(10_000) + "\n\n").repeat(10));
@@ -173,15 +174,70 @@ class HttpServerTest {
         }
 
         client.send("GET /large HTTP/1.1\n\n".repeat(requestCount));
-        waitUntil(() -> largeResponseCount.get() >= HttpLimits.MAX_PIPELINED_REQUEST_COUNT);
+        waitUntil(() -> largeResponseCount.get() >= 1);
         connect().send(formatPost("another connection")).readResponse();
 
         // The sockets' buffers take some responses.
-        assertThat(largeResponseCount).hasValueLessThan(2 * HttpLimits.MAX_PIPELINED_REQUEST_COUNT);
+        assertThat(largeResponseCount).hasValueLessThan(128);
         for (int i = 0; i < requestCount; i++) {
             assertThat(client.readResponse().status()).isEqualTo(200);
         }
         assertThat(client.send(formatPost("next")).readResponse().body()).isEqualTo("next");
+    }
+
+    @Test
+    void startsAPipelinedRequestOnlyAfterThePreviousResponse() throws Exception {
+        startServer(LIMITS, false);
+        RawHttpClient client = connect().send(DEFERRED_REQUEST + DEFERRED_REQUEST);
+        waitUntil(() -> !deferredRequests.isEmpty());
+        connect().send(formatPost("another connection")).readResponse();
+
+        assertThat(deferredRequests).hasSize(1);
+        for (int i = 0; i < 2; i++) {
+            completeDeferredResponse();
+            assertThat(client.readResponse().status()).isEqualTo(201);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "POST /PUBLIC HTTP/1.1\nContent-Length: 1\n\n",
+                "POST /TILL HTTP/1.1\nAuthorization: Bearer TIL\n\n",
+                "POST /ANY_TOKEN HTTP/1.1\nAuthorization: Bearer METRICS\n\n"
+            })
+    void evictsAConnectionWithoutAnApiTokenAtTheLimit(String request) throws Exception {
+        startServer(new HttpLimits(100, 2, 100, 100_000, 100_000, 600_000, 600_000), false);
+        RawHttpClient firstTill = connect();
+        firstTill.send(formatPost("sale")).readResponse();
+        for (int i = 0; i < 5; i++) {
+            sendBeforeAccept(request);
+        }
+
+        assertThat(connect().send(formatPost("sale")).readResponse().status()).isEqualTo(200);
+        assertThat(firstTill.send(formatPost("sale")).readResponse().status()).isEqualTo(200);
+        assertThat(testLoop.getMetric("escrow_http_connections")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET, POST, 429, overloaded", "POST, GET, 503, outcome_unknown"})
+    void limitsUnsentResponsesAndRecovers(String method, String otherMethod, int expectedStatus, String expectedCode)
+            throws Exception {
+        startServer(LIMITS, false);
+        String target = " /huge HTTP/1.1\nAuthorization: Bearer TILL\n\n";
+        RawHttpClient stalledClient = connect().send(method + target);
+        waitUntil(() -> largeResponseCount.get() == 1);
+
+        RawHttpClient client = connect();
+        Response response = client.send(method + target).readResponse();
+
+        assertThat(response.status()).isEqualTo(expectedStatus);
+        assertThat(response.getProblemCode()).isEqualTo(expectedCode);
+        assertThat(client.send(formatPost("sale")).readResponse().status()).isEqualTo(200);
+        assertThat(client.send(otherMethod + target).readResponse().status()).isEqualTo(200);
+        assertThat(stalledClient.readResponse().status()).isEqualTo(200);
+        assertThat(client.send(method + target).readResponse().status()).isEqualTo(200);
     }
 
     @Test
@@ -216,11 +272,12 @@ class HttpServerTest {
         startServer(HttpLimits.STORE, false);
         String largeBody = "x".repeat(64 << 10);
         long admittedCount = HttpLimits.STORE.maxSizeClassBytes() / largeBody.length();
-        RawHttpClient flooder = connect();
-        for (long i = 0; i < admittedCount; i++) {
-            flooder.send(formatPost(largeBody).replace("/TILL", "/deferred"));
+        for (int i = 1; i <= admittedCount; i++) {
+            connect().send(formatPost(largeBody).replace("/TILL", "/deferred"));
+            int expectedCount = i;
+            waitUntil(() -> deferredResponses.size() == expectedCount);
         }
-        waitUntil(() -> deferredResponses.size() == admittedCount);
+        RawHttpClient flooder = clients.getFirst();
 
         RawHttpClient client = connect().send(formatPost(largeBody).replace(largeBody, ""));
         assertProblem(client.readResponse(), 429, "overloaded");
@@ -325,6 +382,14 @@ class HttpServerTest {
             largeResponseCount.incrementAndGet();
             return CompletableFuture.completedFuture(new HttpResponse(200, "text/plain", LARGE_BODY, Map.of()));
         });
+        for (String method : List.of("GET", "POST")) {
+            router.add(method, "/huge", Access.TILL, _ -> {
+                largeResponseCount.incrementAndGet();
+                // Larger than the buffers of both sockets.
+                return CompletableFuture.completedFuture(
+                        new HttpResponse(200, "text/plain", new byte[32 << 20], Map.of()));
+            });
+        }
         HttpServer server = new HttpServer(testLoop.loop, router, limits, () -> AUTHENTICATOR, testLoop.metrics);
         address = testLoop.listen(channel -> server.acceptConnection(channel, isTls));
     }
