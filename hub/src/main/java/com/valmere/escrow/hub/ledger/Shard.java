@@ -145,7 +145,7 @@ final class Shard {
         blockedSales = new BlockedSales(sessions, catalog, records);
         divergences = new Divergences(sessions, clock);
         mergedHistories = new MergedHistories(records.file);
-        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, clock);
+        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, clock, settings);
     }
 
     CommandResult apply(long index, LedgerCommand command) {
@@ -192,7 +192,7 @@ final class Shard {
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
             case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
-            case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings.isVersion1());
+            case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings);
             case STAGE_SALVAGE -> rebuilds.stageSalvage(command.getStageSalvage());
             case APPEND_MERGE_RECORDS -> rebuilds.appendMergeRecords(command.getAppendMergeRecords());
             case BOOK_GAPS -> rebuilds.recordGapAdjustments(command.getBookGaps());

@@ -96,11 +96,11 @@ final class HistoryReport {
 
         getNetSums(SumPage.Kind.KIND_SOLD).forEach((key, sold) -> {
             keySums.addSpent(key, Math.max(0, sold));
-            keySums.addCredited(key, Math.max(0, -sold));
+            addRetainedCredit(key, Math.max(0, -sold));
             keySums.addUnsold(key, Math.max(0, -sold));
         });
         getNetSums(SumPage.Kind.KIND_CHANGE).forEach((key, change) -> {
-            keySums.addCredited(key, Math.max(0, change));
+            addRetainedCredit(key, Math.max(0, change));
             keySums.addSpent(key, Math.max(0, -change));
             keySums.addUnsold(key, Keys.isItem(key) ? Math.max(0, -change) : 0);
         });
@@ -108,6 +108,12 @@ final class HistoryReport {
                 .setEndPosition(endPosition)
                 .setSums(keySums.build())
                 .build();
+    }
+
+    /** A credit stays in the store's slice until the rebuild drops that, because a log that is not merged yet may spend it. */
+    private void addRetainedCredit(long key, long quantity) {
+        keySums.addCredited(key, quantity);
+        keySums.addRetained(key, quantity);
     }
 
     private void addStockChanges(RecordedOperation recorded, int sign) {

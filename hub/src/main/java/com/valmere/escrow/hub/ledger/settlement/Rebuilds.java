@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.ledger.settlement;
 
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.ledger.session.Session;
@@ -15,6 +16,7 @@ import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.hub.wire.UncertainIdentities;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Restarts the session of a store whose log the shard cannot continue, and remembers the gap that this leaves in its history.
  *
- * <p>The session jumps to a position and an epoch that the lost store never reached, and holds nothing. So no old
+ * <p>The session jumps to a position and an epoch that the lost store never reached, and its last step drops the slices. So no old
  * report or directive applies to the new store, and no slice is granted twice. A retired store gets no new nodes: its
  * rebuild only ends its history, so that an audit no longer waits for the part that is lost.
  */
@@ -37,6 +39,7 @@ public final class Rebuilds {
     private final MergedHistories mergedHistories;
     private final ReportMerger reportMerger;
     private final LedgerClock clock;
+    private final Settings settings;
     private final Int2IntOpenHashMap lastIndexByStore = new Int2IntOpenHashMap();
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
@@ -45,12 +48,14 @@ public final class Rebuilds {
             Divergences divergences,
             MergedHistories mergedHistories,
             ReportMerger reportMerger,
-            LedgerClock clock) {
+            LedgerClock clock,
+            Settings settings) {
         this.sessions = sessions;
         this.mergedHistories = mergedHistories;
         this.divergences = divergences;
         this.reportMerger = reportMerger;
         this.clock = clock;
+        this.settings = settings;
     }
 
     /** The image includes the divergences and the merged histories. */
@@ -96,7 +101,9 @@ public final class Rebuilds {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
-        Optional<String> defect = reportMerger.mergeFinalReport(session, report, restartPoint.getEpoch());
+        boolean keepsSlices =
+                settings.isAtLeast(FormatVersion.V3) && restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
+        Optional<String> defect = reportMerger.mergeFinalReport(session, report, restartPoint.getEpoch(), keepsSlices);
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }

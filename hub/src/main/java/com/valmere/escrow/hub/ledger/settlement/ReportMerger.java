@@ -106,9 +106,10 @@ public record ReportMerger(
      * Merges what is known of a lost store, and restarts its session in {@code epoch}. The intents of {@code
      * finalReport} were accepted; staged ones are dropped, because no till learned their result.
      *
+     * @param keepsSlices whether a log that is not merged yet may have spent the store's slices
      * @return the defect of an invalid {@code finalReport}, which changes nothing
      */
-    Optional<String> mergeFinalReport(Session session, Report finalReport, long epoch) {
+    Optional<String> mergeFinalReport(Session session, Report finalReport, long epoch, boolean keepsSlices) {
         Optional<String> defect = ReportValidator.findDefect(finalReport, session, table);
         if (defect.isPresent()) {
             return defect;
@@ -122,7 +123,10 @@ public record ReportMerger(
                     .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
         }
-        sessionCommands.restartSession(session, epoch, true);
+        sessionCommands.restartSession(session, epoch);
+        if (!keepsSlices) {
+            sessionCommands.dropSlices(session, true);
+        }
         stageOverdrafts(session, reports);
         if (session.isRetired()) {
             // No new store will send the report that opens the claims.

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.ledger.allocation.WatchedKeys;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -13,6 +14,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.SessionEpoch;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
@@ -154,26 +156,28 @@ public record SessionCommands(
         return Results.ofOk();
     }
 
-    public CommandResult.Builder fenceStore(SessionEpoch command, boolean isVersion1) {
+    public CommandResult.Builder fenceStore(SessionEpoch command, Settings settings) {
         Session session = sessions.find(command.getStore());
         if (session == null || session.isRetiring()) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (command.getEpoch() > session.getEpoch()) {
-            // The store's last payments by gift card are not merged yet.
-            restartSession(session, command.getEpoch(), isVersion1);
+            restartSession(session, command.getEpoch());
+            // From version 3 on, the store keeps its slices: it sells until it learns of the fence.
+            if (!settings.isAtLeast(FormatVersion.V3)) {
+                dropSlices(session, settings.isVersion1());
+            }
         }
         return Results.ofOk();
     }
 
-    /** Leaves the session of a lost store partitioned in {@code epoch}, with no slice and no directive. */
-    void restartSession(Session session, long epoch, boolean dropsGiftCards) {
+    /** Leaves the session of a lost store partitioned in {@code epoch}, with no directive. It keeps its slices. */
+    void restartSession(Session session, long epoch) {
         session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
         session.setHasStockRecords(false);
         session.beginEpoch(epoch);
         expireSession(session);
-        dropSlices(session, dropsGiftCards);
         session.missDirectiveIfPartitioned();
     }
 
@@ -192,7 +196,7 @@ public record SessionCommands(
         }
     }
 
-    private void dropSlices(Session session, boolean includesGiftCards) {
+    void dropSlices(Session session, boolean includesGiftCards) {
         for (int index = 0; index < table.getItemCount(); index++) {
             table.getItem(index).cancelInitialShare(session);
             dropSlice(session, table.getItem(index));
