@@ -63,7 +63,8 @@ paths:
       summary: Take goods back, and refund points or a gift card
       description: |
         A return that exceeds its original is refused by the store that holds the original. Any other store
-        accepts it, and the hub lists a discrepancy.
+        refuses a refund of points or to a gift card with `original_not_found`. It accepts a return without a refund,
+        and the hub lists any excess as a discrepancy.
       requestBody:
         required: true
         content:
@@ -205,7 +206,9 @@ paths:
         - $ref: '#/components/parameters/Sequence'
       responses:
         '200':
-          description: The body that the write received. It has `code` and `status` if the write was refused.
+          description: |
+            The body that the write received. It has `code` and `status` if the write was refused. An accepted gift-card
+            issue lacks `code`, `amount`, `reference` and `business_date`: repeat the write to get them.
           content:
             application/json:
               schema:
@@ -1650,7 +1653,7 @@ paths:
     put:
       tags: [node]
       operationId: extendCertificate
-      summary: Give the node a later certificate for its present key, with any token that it accepts
+      summary: Give the node a later certificate for its present key, with the admin or till token
       description: Used by `escrow credentials extend-certificates`. Any other certificate gets 400.
       requestBody:
         required: true

@@ -81,12 +81,12 @@ public sealed interface Operation {
             return new Return(lines, memberAccount, points, restock, original, restorePoints, giftCard);
         }
 
-        /** Refunds points that the sale redeemed. Requires {@link #withOriginal}. */
+        /** Refunds points that the sale redeemed. Requires {@link #withOriginal}, and the store that holds it. */
         public Return withRestoredPoints(String memberAccount, long points) {
             return new Return(lines, memberAccount, reversePoints, restock, original, points, giftCard);
         }
 
-        /** Refunds what the sale paid with the card. Requires {@link #withOriginal}. */
+        /** Refunds what the sale paid with the card. Requires {@link #withOriginal}, and the store that holds it. */
         public Return withGiftCard(String code, long amount) {
             return new Return(
                     lines, account, reversePoints, restock, original, restorePoints, new GiftCardPayment(code, amount));

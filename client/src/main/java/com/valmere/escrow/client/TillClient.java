@@ -82,7 +82,10 @@ public final class TillClient {
         }
     }
 
-    /** Returns the recorded outcome. Empty does not mean refused: a request in flight may still be applied. */
+    /**
+     * Returns the recorded outcome, without a gift card's code: submit the issue again for that. Empty does not mean
+     * refused: a request in flight may still be applied.
+     */
     public Optional<Result> findOutcome(Identity identity) {
         HttpResponse<byte[]> response =
                 requireResponse("/v1/operations/" + encodeSegment(identity.till()) + "/" + identity.sequence(), null);

@@ -69,6 +69,18 @@ class HubDecisionTest {
     }
 
     @Test
+    void aReadOfAGiftCardIssueRevealsNeitherItsCodeNorItsRequest() {
+        Map<String, Object> issue =
+                store.createBody(Map.of("amount", 2_500, "reference", "r-81", "business_date", "2027-01-31"));
+        CompletableFuture<HttpResponse> pending = store.sendPost(store.getLeader(), "/v1/gift-cards", issue);
+        decideIntent(waitForIntent(), Decision.Result.RESULT_ACCEPTED);
+        assertThat(store.await(pending).status()).isEqualTo(201);
+
+        assertThat(store.get("/v1/operations/7/1").body().propertyNames())
+                .containsExactlyInAnyOrder("store", "till", "sequence", "type", "position", "recorded_at", "mode");
+    }
+
+    @Test
     void aLostDecisionIsUnknownThroughACutAndAFailover() {
         Map<String, Object> signup = store.createBody(Map.of("account", "42"));
         CompletableFuture<HttpResponse> pending = store.sendPost(store.getLeader(), "/v1/accounts", signup);

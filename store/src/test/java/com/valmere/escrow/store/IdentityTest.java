@@ -163,6 +163,27 @@ class IdentityTest {
     }
 
     @Test
+    void aVoidStillRefusesItsSaleAfterTheRetentionPeriod() {
+        StoreFixture shortLived =
+                new StoreFixture(1, new StoreSettings(new LogSettings(10, 10_000), ReportSettings.DEFAULT));
+        shortLived.addItem("milk", 100);
+        assertThat(shortLived
+                        .postOperation("/v1/voids", Map.of("original", Map.of("till", "8", "sequence", 5)))
+                        .status())
+                .isEqualTo(201);
+        sellUnits(shortLived, 10);
+        shortLived.simulator.runFor(35_000);
+        assertThat(shortLived.get("/v1/operations/7/1").getSummary()).isEqualTo("identity_expired");
+
+        Object lines = createBasket("milk", 1).get("lines");
+        assertThat(List.of(4, 5))
+                .map(sequence -> shortLived
+                        .post("/v1/sales", Map.of("till", "8", "sequence", sequence, "lines", lines))
+                        .getSummary())
+                .containsExactly("201", "voided");
+    }
+
+    @Test
     void aWipedNodeGetsTheOutcomesWithItsSnapshot() {
         Map<String, Object> sale = store.createBody(createBasket("milk", 1));
         Answer first = store.post("/v1/sales", sale);

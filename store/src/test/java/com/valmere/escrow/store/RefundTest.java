@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A return refunds points and a gift card, within what its original paid in those ways. */
 class RefundTest {
@@ -57,7 +59,7 @@ class RefundTest {
                 && !state.getSessionOfKey(card).isLive());
 
         assertThat(postRefund(StoreFixture.STORE, "42", 30, CODE, 500)).isEqualTo("201");
-        assertThat(postRefund(StoreFixture.STORE + 1, "42", 900, CODE, 9_000)).isEqualTo("201");
+        assertThat(postRefund(StoreFixture.STORE + 1, "42", 900, CODE, 9_000)).isEqualTo("original_not_found");
 
         store.reconnectStore();
         assertThat(List.of(account, card))
@@ -65,7 +67,29 @@ class RefundTest {
                 .containsExactly(30L, 500L);
         assertThat(List.of(account, card))
                 .map(key -> store.getMergedTotals(key).credited)
-                .containsExactly(930L, 9_500L);
+                .containsExactly(30L, 500L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "0, 99"})
+    void aRefundWhoseOriginalThisStoreDoesNotHoldIsRefused(int storeOffset, long sequence) {
+        Map<String, Object> original =
+                Map.of("store", StoreFixture.STORE + storeOffset, "till", StoreFixture.TILL, "sequence", sequence);
+
+        assertThat(List.<Map<String, Object>>of(
+                        Map.of("lines", List.of(), "original", original, "account", "42", "restore_points", 1),
+                        Map.of(
+                                "lines",
+                                List.of(),
+                                "original",
+                                original,
+                                "gift_card",
+                                Map.of("code", CODE, "amount", 1))))
+                .map(body -> store.postOperation("/v1/returns", body).getSummary())
+                .containsOnly("original_not_found");
+        assertThat(List.of(account, card))
+                .map(key -> store.getMergedTotals(key).credited)
+                .containsOnly(0L);
     }
 
     private String postRefund(int originalStore, String accountNumber, long points, String code, long amount) {

@@ -108,6 +108,19 @@ class ReversalTest {
     }
 
     @Test
+    void aReturnThatOvertakesItsSaleCountsAgainstIt() {
+        Map<String, Object> lateSale = store.createBody(createSale(5, 5, 0));
+        long sequence = (Long) lateSale.get("sequence");
+        assertThat(returnCheese(STORE, sequence, 3, 0).status()).isEqualTo(201);
+
+        assertThat(store.post("/v1/sales", lateSale).status()).isEqualTo(201);
+
+        assertThat(returnCheese(STORE, sequence, 3, 0).getSummary()).isEqualTo("exceeds_original");
+        assertThat(voidSale(sequence).getSummary()).isEqualTo("exceeds_original");
+        assertThat(returnCheese(STORE, sequence, 2, 0).status()).isEqualTo(201);
+    }
+
+    @Test
     void damagedGoodsAreNotRestocked() {
         store.postOperation("/v1/returns", Map.of("lines", List.of(createLine("cheese", 3)), "restock", false));
 

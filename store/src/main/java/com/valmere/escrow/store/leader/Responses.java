@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import tools.jackson.core.JsonGenerator;
 
 /** Renders responses. The body of an outcome depends on its log record alone, so a replay has the same bytes. */
 public record Responses(int store, Catalog catalog) {
@@ -82,19 +83,35 @@ public record Responses(int store, Catalog catalog) {
         return record.getOutcome().hasRefusal() ? describeRefusal(record.getOutcome()) : describeReceipt(record);
     }
 
+    /**
+     * Answers a read, which any till may send. For a gift-card issue it omits the code, and the fields with which the reader
+     * could replay the request to get the code.
+     */
+    byte[] encodeOutcomeForRead(LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        return outcome.getRequest().getType() == EncodedRequest.Type.TYPE_GIFT_CARD_ISSUE && !outcome.hasRefusal()
+                ? OperationWriter.encodeObject(json -> writeSuccessFields(json, record))
+                : describeOutcome(record).body();
+    }
+
+    private void writeSuccessFields(JsonGenerator json, LogRecord record) {
+        Outcome outcome = record.getOutcome();
+        OperationWriter.writeSuccessFields(
+                json,
+                store,
+                RequestCodec.getIdentity(outcome.getRequest()),
+                RequestCodec.getType(outcome.getRequest()),
+                record.getPosition(),
+                outcome.getRecordedAtMs(),
+                ModeCodec.decodeMode(outcome.getMode()));
+    }
+
     private HttpResponse describeReceipt(LogRecord record) {
         Outcome outcome = record.getOutcome();
         EncodedRequest request = outcome.getRequest();
         OperationType type = RequestCodec.getType(request);
         Supplier<byte[]> bodyEncoder = () -> OperationWriter.encodeObject(json -> {
-            OperationWriter.writeSuccessFields(
-                    json,
-                    store,
-                    RequestCodec.getIdentity(request),
-                    type,
-                    record.getPosition(),
-                    outcome.getRecordedAtMs(),
-                    ModeCodec.decodeMode(outcome.getMode()));
+            writeSuccessFields(json, record);
             if (request.hasReference()) {
                 json.writeStringProperty("reference", request.getReference());
             }
@@ -193,6 +210,8 @@ public record Responses(int store, Catalog catalog) {
             case CODE_EXCEEDS_ORIGINAL -> "with earlier voids and returns, this would undo more than the original did";
             case CODE_NOT_A_SALE -> "the original is not a sale";
             case CODE_ORIGINAL_EXPIRED -> "the outcome of the original has expired; book a return instead";
+            case CODE_ORIGINAL_NOT_FOUND ->
+                "restore_points and gift_card are refunded only by the store that holds the original, and this store does not";
             case CODE_STORE_RETIRED -> "the store has been retired";
             case CODE_CREDIT_LIMIT_EXCEEDED -> "the store has reached its limit for operations that move 2^32 or more";
             case UNRECOGNIZED -> "the operation was refused";

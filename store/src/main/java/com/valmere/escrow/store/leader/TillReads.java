@@ -78,11 +78,7 @@ public final class TillReads {
                 throw new UnavailableException("this store has restarted, and may lack the items of that outcome");
             }
             if (record != null) {
-                return new HttpResponse(
-                        200,
-                        HttpResponse.JSON,
-                        responses.describeOutcome(record).body(),
-                        Map.of());
+                return new HttpResponse(200, HttpResponse.JSON, responses.encodeOutcomeForRead(record), Map.of());
             }
             if (state.getIntents().findIntent(identity) != null) {
                 throw WaitingIntents.createUndecidedProblem();

@@ -3,6 +3,7 @@ package com.valmere.escrow.store.log;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
+import com.valmere.escrow.protocol.wire.VoidedIdentity;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.store.log.Tills.StreamKind;
@@ -36,6 +37,7 @@ public final class EventLog {
     private final LogFiles files;
     private final Tills tills;
     private final RecentConflicts conflicts;
+    private final EarlyVoids earlyVoids;
     private final List<SegmentSummary> sealedSegments;
     private final List<FilePrefix> expiredFiles = new ArrayList<>();
     private ActiveSegment activeSegment;
@@ -50,6 +52,7 @@ public final class EventLog {
         this.files = files;
         this.tills = new Tills(snapshot);
         this.conflicts = new RecentConflicts(snapshot.getConflictHashesList());
+        this.earlyVoids = new EarlyVoids(tills, snapshot.getEarlyVoidsList());
         this.sealedSegments = new ArrayList<>(snapshot.getSegmentsList());
         this.activeSinceMs = snapshot.getActiveSinceMs();
         this.forkedPosition = snapshot.getForkedPosition();
@@ -104,6 +107,17 @@ public final class EventLog {
         return findRecord(original, StreamKind.REVERSALS);
     }
 
+    /** Keeps {@code original} voided beyond the retention period, unless it already has an outcome. */
+    public void addEarlyVoid(Identity original) {
+        if (findOutcome(original) == null) {
+            earlyVoids.addIdentity(original);
+        }
+    }
+
+    public boolean hasEarlyVoid(Identity original) {
+        return earlyVoids.hasIdentity(original);
+    }
+
     public RecentConflicts getConflicts() {
         return conflicts;
     }
@@ -151,6 +165,7 @@ public final class EventLog {
         for (int i = 0; i < segment.getStreamsCount(); i++) {
             tills.expireSequence(segment.getStreams(i), segment.getMaxSequences(i));
         }
+        earlyVoids.removeIdentities(this::isExpired);
         expiredFiles.addAll(LogFiles.listFiles(segment));
     }
 
@@ -215,6 +230,7 @@ public final class EventLog {
         long sinceMs = activeSinceMs;
         long capturedForkedPosition = forkedPosition;
         List<Long> conflictHashes = conflicts.listHashes();
+        List<VoidedIdentity> voidedIdentities = earlyVoids.encodeIdentities();
         Supplier<LogSnapshot.Builder> tillsEncoder = tills.captureSnapshot();
         return () -> tillsEncoder
                 .get()
@@ -222,6 +238,7 @@ public final class EventLog {
                 .setActiveSinceMs(sinceMs)
                 .setForkedPosition(capturedForkedPosition)
                 .addAllConflictHashes(conflictHashes)
+                .addAllEarlyVoids(voidedIdentities)
                 .build();
     }
 

@@ -46,9 +46,17 @@ public record Doubts(List<StoreCommand> requests, List<String> damagedParts) {
         return new Doubts(allRequests, damagedParts);
     }
 
+    /** The till token may read a page. A salvage needs only the card's key. */
+    private static StoreCommand removeGiftCardCode(StoreCommand command) {
+        return command.toBuilder()
+                .setAttempt(command.getAttempt().toBuilder().clearGiftCardCode())
+                .build();
+    }
+
     Page encodePage(int startIndex) {
         return new Page(
                 RequestsInDoubt.getPage(requests, startIndex).stream()
+                        .map(Doubts::removeGiftCardCode)
                         .map(command -> Base64.getEncoder().encodeToString(command.toByteArray()))
                         .toList(),
                 damagedParts);

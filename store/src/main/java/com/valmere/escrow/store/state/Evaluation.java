@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
@@ -117,8 +118,9 @@ final class Evaluation {
         if (isStoreRetired()) {
             return Refusals.of(Refusal.Code.CODE_STORE_RETIRED);
         }
-        // Without an outcome, the identity's only possible reversal is a void that overtook it.
-        if (state.getLog().findLastReversal(identity) != null || state.isVoidedByRestartPoint(identity)) {
+        if (Reversals.isVoid(state.getLog().findLastReversal(identity))
+                || state.getLog().hasEarlyVoid(identity)
+                || state.isVoidedByRestartPoint(identity)) {
             return Refusals.of(Refusal.Code.CODE_VOIDED);
         }
         if (attempt.getUnknownSkusCount() > 0 && !canDeferUnknownSkus()) {
@@ -177,11 +179,11 @@ final class Evaluation {
     private Result acceptOperation(Operation operation) {
         return switch (operation) {
             case Operation.Sale sale -> recordSale(sale);
-            case Operation.VoidSale _ -> recordReversal(reversals -> reversals.prepareVoid(outcome));
+            case Operation.VoidSale _ -> recordVoid();
             case Operation.Return saleReturn ->
                 request.getOriginal().getStore() == store
                         ? recordReversal(reversals -> reversals.prepareReturn(saleReturn, outcome))
-                        : recordCredit();
+                        : recordUnlessRefused(Reversals.checkReturnWithoutOriginal(state, saleReturn));
             case Operation.Delivery delivery -> recordDelivery(delivery);
             case Operation.Count count -> recordCount(count);
             case Operation.WriteOff _ -> recordOutcome();
@@ -205,11 +207,22 @@ final class Evaluation {
         return result;
     }
 
+    private Result recordVoid() {
+        Result result = recordReversal(reversals -> reversals.prepareVoid(outcome));
+        if (!outcome.hasRefusal() && !outcome.hasVoidedSale() && state.isAtLeast(FormatVersion.V3)) {
+            state.getLog().addEarlyVoid(RequestCodec.getOriginalIdentity(request));
+        }
+        return result;
+    }
+
+    private Result recordUnlessRefused(Refusal.@Nullable Code refusalCode) {
+        return refusalCode == null ? recordCredit() : refuseOperation(Refusals.of(refusalCode));
+    }
+
     /** @param preparer completes the outcome, or returns a refusal code */
     private Result recordReversal(Function<Reversals, Refusal.@Nullable Code> preparer) {
         Reversals reversals = new Reversals(state, RequestCodec.getOriginalIdentity(request));
-        Refusal.Code refusalCode = preparer.apply(reversals);
-        Result result = refusalCode == null ? recordCredit() : refuseOperation(Refusals.of(refusalCode));
+        Result result = recordUnlessRefused(preparer.apply(reversals));
         if (!outcome.hasRefusal()) {
             reversals.restoreAllowance();
         }

@@ -1,6 +1,8 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
@@ -11,6 +13,7 @@ import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.ReturnedTotals;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,7 @@ final class Reversals {
 
     /** A void of a refused or unseen sale succeeds and undoes nothing: the till does not know the sale's outcome. */
     Refusal.@Nullable Code prepareVoid(Outcome.Builder outcome) {
-        if (lastReversal != null) {
+        if (lastReversal != null || isVoided()) {
             return isVoided() ? Refusal.Code.CODE_ALREADY_VOIDED : Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
         if (isOtherOperation()) {
@@ -50,7 +53,20 @@ final class Reversals {
         return null;
     }
 
-    /** A return whose original is unseen or has expired is accepted, and the hub checks it against the archive. */
+    /** Returns whether {@code lastReversal} is a void, and not a return. */
+    static boolean isVoid(@Nullable LogRecord lastReversal) {
+        return lastReversal != null && !lastReversal.getOutcome().hasReturnedTotals();
+    }
+
+    /**
+     * Decides a return whose original this store does not hold. Only the store that holds a sale sees all its refunds and
+     * its void in one order, so no other may refund it. The hubs check the rest of a return against the archive.
+     */
+    static Refusal.@Nullable Code checkReturnWithoutOriginal(StoreState state, Operation.Return saleReturn) {
+        boolean hasRefund = saleReturn.restorePoints() > 0 || saleReturn.giftCard() != null;
+        return hasRefund && state.isAtLeast(FormatVersion.V3) ? Refusal.Code.CODE_ORIGINAL_NOT_FOUND : null;
+    }
+
     Refusal.@Nullable Code prepareReturn(Operation.Return saleReturn, Outcome.Builder outcome) {
         if (isOtherOperation()) {
             return Refusal.Code.CODE_NOT_A_SALE;
@@ -59,12 +75,10 @@ final class Reversals {
             return Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
         if (original == null) {
-            return null;
+            Refusal.Code refusalCode = checkReturnWithoutOriginal(state, saleReturn);
+            return refusalCode == null && mayOriginalArrive() ? prepareEarlyReturn(saleReturn, outcome) : refusalCode;
         }
-        ReturnedTotals earlier = lastReversal == null
-                ? ReturnedTotals.getDefaultInstance()
-                : lastReversal.getOutcome().getReturnedTotals();
-        ReturnedTotals totals = addReturn(earlier, saleReturn);
+        ReturnedTotals totals = addReturn(saleReturn);
         EncodedRequest sale = original.getOutcome().getRequest();
         if (namesOtherBalance(saleReturn, sale) || exceedsSale(totals, sale)) {
             return Refusal.Code.CODE_EXCEEDS_ORIGINAL;
@@ -75,6 +89,24 @@ final class Reversals {
         outcome.setReturnedTotals(totals)
                 .setOverdraft(Math.clamp(totals.getRestoredPoints() - slicePoints, 0, restoredPoints));
         return null;
+    }
+
+    /** A return that overtakes its sale counts against it. The bounds, which no sale exceeds, limit the totals. */
+    private Refusal.@Nullable Code prepareEarlyReturn(Operation.Return saleReturn, Outcome.Builder outcome) {
+        ReturnedTotals totals = addReturn(saleReturn);
+        if (totals.getItems().getKeysCount() > Limits.MAX_LINE_COUNT
+                || Stream.concat(totals.getItems().getQuantitiesList().stream(), Stream.of(totals.getPoints()))
+                        .anyMatch(total -> total > Limits.MAX_LINE_COUNT * Limits.MAX_QUANTITY)) {
+            return Refusal.Code.CODE_EXCEEDS_ORIGINAL;
+        }
+        outcome.setReturnedTotals(totals);
+        return null;
+    }
+
+    private boolean mayOriginalArrive() {
+        return state.isAtLeast(FormatVersion.V3)
+                && !state.getLog().isExpired(identity)
+                && state.getLog().canAddTill(identity.till(), true);
     }
 
     /** Stops counting an unmerged redemption against the roaming allowance. Call it once the reversal is accepted. */
@@ -89,7 +121,7 @@ final class Reversals {
     }
 
     private boolean isVoided() {
-        return lastReversal != null && !lastReversal.getOutcome().hasReturnedTotals();
+        return isVoid(lastReversal) || state.getLog().hasEarlyVoid(identity);
     }
 
     private boolean isOtherOperation() {
@@ -105,7 +137,10 @@ final class Reversals {
                 || (giftCard != null && giftCard.key() != sale.getGiftCard().getKey());
     }
 
-    private static ReturnedTotals addReturn(ReturnedTotals earlier, Operation.Return saleReturn) {
+    private ReturnedTotals addReturn(Operation.Return saleReturn) {
+        ReturnedTotals earlier = lastReversal == null
+                ? ReturnedTotals.getDefaultInstance()
+                : lastReversal.getOutcome().getReturnedTotals();
         Long2LongLinkedOpenHashMap quantities = new Long2LongLinkedOpenHashMap();
         for (int i = 0; i < earlier.getItems().getKeysCount(); i++) {
             quantities.put(earlier.getItems().getKeys(i), earlier.getItems().getQuantities(i));

@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
@@ -13,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 /** Refunds and pending delivery lines reach the ledger, the history and the audit of a simulated chain. */
 class StoreOperationsTest extends SalvageFixture {
     @Test
-    void refundsAtOtherStoresAreListedOnceTheyExceedThePayment() {
+    void onlyTheStoreThatHoldsASaleRefundsIt() {
         String code = postOperation(1, "/v1/gift-cards", Map.of("amount", 2_000))
                 .required("code")
                 .asString();
@@ -30,20 +31,18 @@ class StoreOperationsTest extends SalvageFixture {
                         "gift_card",
                         Map.of("code", code, "amount", 2_000)));
 
-        refundSale(2, sale, 40, code, 2_000);
+        assertThatThrownBy(() -> refundSale(2, sale, 40, code, 2_000)).hasMessageContaining("original_not_found");
+        refundSale(1, sale, 40, code, 2_000);
+        assertThatThrownBy(() -> refundSale(3, sale, 1, code, 300)).hasMessageContaining("original_not_found");
+        assertThatThrownBy(() -> refundSale(3, sale, 0, "NEVER-ISSUED", 50)).hasMessageContaining("original_not_found");
+        assertThatThrownBy(() -> refundSale(1, sale, 0, "NEVER-ISSUED", 50)).hasMessageContaining("exceeds_original");
+
         assertThat(postGiftCardLookup(code).required("balance").asLong()).isEqualTo(2_000);
         assertThat(callHub("GET", "/v1/accounts/" + ACCOUNT, null)
                         .required("balance")
                         .asLong())
                 .isEqualTo(1_000);
         assertThat(listDiscrepancies()).isEmpty();
-
-        refundSale(3, sale, 1, code, 300);
-        refundSale(3, sale, 0, "NEVER-ISSUED", 50);
-        assertThat(listDiscrepancies()).singleElement().satisfies(excess -> {
-            assertThat(excess.required("restored_points").asLong()).isEqualTo(1);
-            assertThat(excess.required("gift_card_amount").asLong()).isEqualTo(350);
-        });
         assertCleanAudit();
     }
 

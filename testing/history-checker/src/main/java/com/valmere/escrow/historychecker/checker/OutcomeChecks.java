@@ -97,6 +97,10 @@ record OutcomeChecks(History history, Report report) {
             case "already_exists" -> refusal.isIn("accounts");
             case "voided", "item_blocked" -> refusal.isIn("sales");
             case "already_voided", "exceeds_original" -> refusal.getBody().has("original");
+            case "original_not_found" ->
+                refusal.isIn("returns")
+                        && (refusal.getBody().has("restore_points")
+                                || refusal.getBody().has("gift_card"));
             default -> false;
         };
     }

@@ -1,0 +1,11 @@
+# C2: any till read a customer's gift-card code
+
+- **Found by** an independent tester, a model.
+- **Symptom.** A client with the store's token read `GET /v1/tills/7`, then that outcome, and paid with its `code`.
+- **Cause.** The read returned the write's body. By reading, `GET /v1/logs/{name}/doubts` also returned whole commands, with codes.
+- **Fix.** The read of an accepted issue omits the code, and the fields needed to replay it. The doubts omit the code.
+- **Cost.** A till that has lost the response must repeat the write, and cannot read the code.
+- **Left.** A replay must return the code, and tills share one token. A holder who guesses the request, or decodes it from the
+  salvage endpoints' history blocks, gets the code. Closing that needs a credential for each till. A time limit on replays would
+  lose the card of a till that retries late.
+- **Tests.** `HubDecisionTest.aReadOfAGiftCardIssueRevealsNeitherItsCodeNorItsRequest`, `DoubtsTest`.
