@@ -2,6 +2,7 @@ package com.valmere.escrow.node;
 
 import com.valmere.escrow.node.config.ExtendedCertificate;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Json;
 import com.valmere.escrow.runtime.http.Problem;
@@ -12,14 +13,16 @@ import java.util.Base64;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 
-/** Receives an extended certificate. Any token suffices, because the authority's signature is the authorization. */
+/** Receives an extended certificate. It needs the token that permits the node's other writes. */
 final class CertificateEndpoint {
     private static final String FIELD = "certificate";
 
     private CertificateEndpoint() {}
 
     static void register(Routes routes, EventLoop loop, CredentialsFile credentials) {
-        routes.add("PUT", "/v1/certificate", Routes.Access.ANY_TOKEN, request -> {
+        Routes.Access access =
+                credentials.getNode().role() == NodeId.Role.HUB ? Routes.Access.ADMIN : Routes.Access.TILL;
+        routes.add("PUT", "/v1/certificate", access, request -> {
             ExtendedCertificate extended = parseBody(request.getBody());
             return loop.runInBackground(() -> saveCertificate(credentials, extended));
         });

@@ -10,13 +10,14 @@ import com.valmere.escrow.transport.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds a node's current credentials, and reloads them when their file changes. An invalid file changes nothing. */
+/** Holds a node's current credentials, and reloads them when their file changes. A failed reload changes nothing, and is retried. */
 public final class CredentialsFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(CredentialsFile.class);
     private static final long POLL_INTERVAL_MS = 1_000;
@@ -25,15 +26,19 @@ public final class CredentialsFile {
     private final Path file;
     private final Path certificateFile;
     private volatile Authenticator authenticator;
-    private String loadedVersion;
+    private String attemptedVersion;
     private boolean isCurrent = true;
 
     public CredentialsFile(NodeId node, Path file) throws IOException {
         this.node = node;
         this.file = file;
         this.certificateFile = ExtendedCertificate.getFile(file);
-        this.loadedVersion = readVersion();
+        this.attemptedVersion = readVersion();
         this.authenticator = loadAuthenticator();
+    }
+
+    NodeId getNode() {
+        return node;
     }
 
     public Authenticator getAuthenticator() {
@@ -49,11 +54,12 @@ public final class CredentialsFile {
     void watchFile(EventLoop loop, Runnable listener) {
         loop.schedule(POLL_INTERVAL_MS, () -> {
             String version = readVersion();
-            if (version.equals(loadedVersion)) {
+            boolean isChanged = !version.equals(attemptedVersion);
+            if (!isChanged && isCurrent) {
                 watchFile(loop, listener);
                 return;
             }
-            loadedVersion = version;
+            attemptedVersion = version;
             loop.runInBackground(this::loadAuthenticator).whenComplete((loaded, failure) -> {
                 watchFile(loop, listener);
                 isCurrent = failure == null;
@@ -61,7 +67,7 @@ public final class CredentialsFile {
                     authenticator = loaded;
                     LOGGER.info("reloaded {}", file);
                     listener.run();
-                } else {
+                } else if (isChanged) {
                     LOGGER.error("keeping the previous credentials: {}", failure.getMessage());
                 }
             });
@@ -70,7 +76,11 @@ public final class CredentialsFile {
 
     /** Verifies and saves {@code extended}, which the next poll loads. Blocks, and is thread-safe. */
     void saveCertificate(ExtendedCertificate extended) throws CertificateException, IOException {
-        authenticator.verifyExtension(CertifiedKey.parseCertificate(extended.certificate()));
+        X509Certificate certificate = CertifiedKey.parseCertificate(extended.certificate());
+        if (!Arrays.equals(certificate.getEncoded(), extended.certificate())) {
+            throw new CertificateException("the value must be one DER certificate, without trailing bytes");
+        }
+        authenticator.verifyExtension(certificate);
         ConfigFiles.writeJson(certificateFile, extended);
     }
 
@@ -78,10 +88,10 @@ public final class CredentialsFile {
         return readVersion(file) + " " + readVersion(certificateFile);
     }
 
+    /** The status change time also covers a new owner or mode, which can make {@code file} readable. */
     private static String readVersion(Path file) {
         try {
-            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            return attributes.fileKey() + " " + attributes.lastModifiedTime().toMillis() + " " + attributes.size();
+            return Files.readAttributes(file, "unix:fileKey,ctime,size").toString();
         } catch (IOException e) {
             return "unreadable";
         }

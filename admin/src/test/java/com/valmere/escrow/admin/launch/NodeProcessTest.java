@@ -25,6 +25,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.transport.Address;
 import com.valmere.escrow.transport.security.CertificateAuthority;
 import com.valmere.escrow.transport.security.NodeCredentials;
+import com.valmere.escrow.transport.security.TokenRole;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,9 +33,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +47,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeProcessTest {
     private static final NodeId NODE = NodeId.ofHub(1, 1);
@@ -113,10 +119,43 @@ class NodeProcessTest {
 
         Files.writeString(directory.getCredentialsFile(NODE), "{");
 
-        assertThat(Polling.waitUntil(
-                        Duration.ofMinutes(1),
-                        () -> sendGet("/metrics", token).body().contains("escrow_credentials_current 0")))
-                .isTrue();
+        waitForSample(token, "escrow_credentials_current 0");
+    }
+
+    @Test
+    void reloadsAFileThatIsRepairedWithoutANewSizeOrModificationTime() throws IOException {
+        String token = directory.readSecrets().getToken(TokenName.METRICS);
+        Path file = directory.getCredentialsFile(NODE);
+        String content = Files.readString(file);
+        FileTime modificationTime = FileTime.fromMillis(0);
+        Path replacement = Files.writeString(file.resolveSibling("replacement"), "[" + content.substring(1));
+        Files.setLastModifiedTime(replacement, modificationTime);
+        Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+        waitForSample(token, "escrow_credentials_current 0");
+
+        Files.writeString(file, content);
+        Files.setLastModifiedTime(file, modificationTime);
+
+        waitForSample(token, "escrow_credentials_current 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"METRICS, 0, 403", "READ, 0, 403", "ADMIN, 1000, 400"})
+    void savesNoCertificateFromAReadOnlyTokenOrWithTrailingBytes(TokenRole role, int paddingBytes, int expectedStatus)
+            throws IOException {
+        Path file = directory.getCredentialsFile(NODE);
+        byte[] certificate =
+                ConfigFiles.readJson(file, NodeCredentials.class).key().certificate();
+        ApiClient api = new ApiClient(
+                client,
+                List.of(URI.create("http://" + config.httpListenAddress())),
+                directory.readSecrets().getToken(new TokenName(role, 0)));
+
+        ExtendedCertificate body =
+                new ExtendedCertificate(Arrays.copyOf(certificate, certificate.length + paddingBytes));
+
+        assertThat(api.sendRequest("PUT", "/v1/certificate", body).status()).isEqualTo(expectedStatus);
+        assertThat(ExtendedCertificate.getFile(file)).doesNotExist();
     }
 
     @Test
@@ -128,7 +167,7 @@ class NodeProcessTest {
                         directory.readSecrets().authorities().getFirst(), () -> issueTime)
                 .extendCertificate(
                         ConfigFiles.readJson(file, NodeCredentials.class).key(), Address.LOOPBACK_HOST);
-        String token = directory.readSecrets().getToken(TokenName.METRICS);
+        String token = directory.readSecrets().getToken(TokenName.ADMIN);
         String originalSample = readExpirySample(token);
 
         new ApiClient(client, List.of(URI.create("http://" + config.httpListenAddress())), token)
@@ -199,6 +238,14 @@ class NodeProcessTest {
 
     private static Instant readExpiryTime(Path credentialsFile) throws IOException {
         return new CredentialsFile(NODE, credentialsFile).getAuthenticator().getExpiryTime();
+    }
+
+    private void waitForSample(String token, String sample) {
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> sendGet("/metrics", token).body().contains("\n" + sample)))
+                .as(sample)
+                .isTrue();
     }
 
     private String readExpirySample(String token) {

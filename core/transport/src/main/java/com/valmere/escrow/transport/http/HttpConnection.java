@@ -2,7 +2,6 @@ package com.valmere.escrow.transport.http;
 
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
-import com.valmere.escrow.runtime.http.Routes.Access;
 import com.valmere.escrow.runtime.router.Router;
 import com.valmere.escrow.transport.NettyEventLoop;
 import io.netty.buffer.ByteBufUtil;
@@ -168,8 +167,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             rejectAndClose(
                     exchange,
                     RequestDecoder.describeFailure(content.decoderResult().cause()));
-        } else if (match == null || exchange.response != null || match.getAccess() == Access.PUBLIC) {
-            // The rest of a rejected request, or a body that could take the buffer space from clients with a token.
+        } else if (!exchange.hasApiToken() || exchange.response != null) {
+            // The rest of a rejected request, or a body that could take the buffer space from the API's clients.
         } else if (sizeBytes > limits.maxBodySizeBytes() - exchange.getBodySizeBytes()) {
             rejectAndClose(exchange, createBodySizeProblem());
         } else if (!server.getBodyBudget()

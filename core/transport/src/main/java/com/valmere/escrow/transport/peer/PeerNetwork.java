@@ -32,6 +32,7 @@ public final class PeerNetwork implements Network {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
 
     private static final int MAX_INBOUND_HANDSHAKE_COUNT = 2_048;
+    private static final long EXPIRY_CHECK_INTERVAL_MS = 5_000;
     private static final long WARNING_INTERVAL_MS = 5_000;
 
     private record Subscription(Channel channel, MessageHandler handler) {}
@@ -78,6 +79,7 @@ public final class PeerNetwork implements Network {
                 () -> peers.values().stream()
                         .filter(Peer::isPublishedAsReachable)
                         .count());
+        loop.scheduleRepeatedly(EXPIRY_CHECK_INTERVAL_MS, this::closeExpiredConnections);
     }
 
     /** Takes over a connection that the node's peer port accepted. */
@@ -211,6 +213,17 @@ public final class PeerNetwork implements Network {
             peer.handleOutboundHandshake(channel);
         }
         new Connection(loop, peer, channel, certificate, dialedPeer != null);
+    }
+
+    /** Parses only the expiry of a valid certificate, because a hub node has thousands of connections. */
+    private void closeExpiredConnections() {
+        for (Peer peer : peers.values()) {
+            for (Connection connection : peer.getConnections()) {
+                if (authenticator.get().isExpired(peer.getId(), connection.getCertificate())) {
+                    closeIfRevoked(connection);
+                }
+            }
+        }
     }
 
     private void closeIfRevoked(Connection connection) {

@@ -113,8 +113,8 @@ public final class Authenticator {
             throw new CertificateException("the certificate of " + subject.node() + " is revoked");
         }
         authorities.getIssuer(peerCertificate);
-        Instant expiryTime = CertificateValidity.parse(peerCertificate).expiryTime();
-        if (isExpired(subject.node(), expiryTime)) {
+        if (isExpired(subject.node(), peerCertificate)) {
+            Instant expiryTime = CertificateValidity.parse(peerCertificate).expiryTime();
             throw new CertificateException("the certificate of " + subject.node() + " expired at " + expiryTime);
         }
         return subject.node();
@@ -124,7 +124,8 @@ public final class Authenticator {
      * A store does not trust its own clock. It knows only that its certificate's issue time has passed, and applies that
      * to the hubs alone, because its nodes must form a quorum at any date.
      */
-    private boolean isExpired(NodeId peer, Instant expiryTime) {
+    public boolean isExpired(NodeId peer, X509Certificate peerCertificate) {
+        Instant expiryTime = CertificateValidity.parse(peerCertificate).expiryTime();
         return switch (node.role()) {
             case HUB -> expiryTime.isBefore(Instant.now());
             case STORE ->

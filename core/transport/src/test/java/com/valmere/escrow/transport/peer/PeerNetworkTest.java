@@ -269,6 +269,21 @@ class PeerNetworkTest {
     }
 
     @Test
+    void closesAnOpenConnectionOnceItsCertificateHasExpired() throws Exception {
+        TestNode hub = new TestNode(HUB);
+        TestNode store = new TestNode(STORE).addRoute(hub);
+        hub.authenticator = credentials.createAuthenticator(HUB, credentials.issueKey(HUB, 6));
+        store.authenticator = credentials.createAuthenticator(STORE, credentials.issueKey(STORE, 4));
+        store.deliver(hub, Channel.SESSION, "dial");
+        store.disconnects.clear();
+
+        // A store takes the issue time of its own certificate as the present time.
+        store.authenticator = credentials.createAuthenticator(STORE);
+
+        waitUntil(() -> store.disconnects.contains(HUB));
+    }
+
+    @Test
     void bridgedNodeThatIsBlockedDelaysOnlyItsOwnChannels() throws Exception {
         TestNode hub = new TestNode(HUB);
         TestNode store = new TestNode(STORE).addRoute(hub);
