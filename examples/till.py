@@ -15,6 +15,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import uuid
 from dataclasses import dataclass
 from typing import Any
 
@@ -22,6 +23,7 @@ Json = dict[str, Any]
 
 ATTEMPT_TIMEOUT_S = 2.0  # A sale may wait 1 s for a borrow.
 RETRY_DELAY_S = 0.05
+SKIPPED_SEQUENCE_COUNT = 100  # Covers the requests of a lost journal that may be in flight.
 # The path and the reason of each value of --stock.
 STOCK_OPERATIONS = {
     "delivery": ("/v1/deliveries", None),
@@ -97,13 +99,27 @@ class Till:
         )
 
     def submit_write(self, path: str, fields: Json) -> Response:
-        cursor = self._journal.execute("INSERT INTO pending (path, fields) VALUES (?, ?)", (path, json.dumps(fields)))
-        assert cursor.lastrowid is not None
-        return self._send_write(cursor.lastrowid, path, fields)
+        """Continues after the store's last sequence if the journal was lost, or is an old copy."""
+        # The name is saved, since it may differ at the next start. The unique reference makes a reused sequence a
+        # conflict, where an equal basket would get the earlier sale's receipt.
+        fields = {"till": self._name, "reference": str(uuid.uuid4()), **fields}
+        sequence = self._save_write(None, path, fields)
+        response = self._send_write(sequence, path, fields)
+        if response.status == 410 or response.body.get("code") == "idempotency_conflict":
+            till = self._store.send_request("/v1/tills/" + urllib.parse.quote(self._name, safe=""))
+            sequence = max(sequence, till.body.get("last_sequence") or 0) + SKIPPED_SEQUENCE_COUNT
+            response = self._send_write(self._save_write(sequence, path, fields), path, fields)
+        return response
 
     def resend_pending_writes(self) -> list[Response]:
         rows = self._journal.execute("SELECT sequence, path, fields FROM pending ORDER BY sequence").fetchall()
         return [self._send_write(sequence, path, json.loads(fields)) for sequence, path, fields in rows]
+
+    def _save_write(self, sequence: int | None, path: str, fields: Json) -> int:
+        """Returns the write's sequence, which is the next one if `sequence` is None."""
+        cursor = self._journal.execute("INSERT INTO pending VALUES (?, ?, ?)", (sequence, path, json.dumps(fields)))
+        assert cursor.lastrowid is not None
+        return cursor.lastrowid
 
     def _send_write(self, sequence: int, path: str, fields: Json) -> Response:
         response = self._store.send_request(path, {"till": self._name, "sequence": sequence, **fields})

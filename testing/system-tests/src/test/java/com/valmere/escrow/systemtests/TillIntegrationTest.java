@@ -3,6 +3,7 @@ package com.valmere.escrow.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.client.Identity;
 import com.valmere.escrow.client.Line;
 import com.valmere.escrow.client.Mode;
@@ -21,6 +22,7 @@ import com.valmere.escrow.systemtests.harness.Waits;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -203,6 +205,37 @@ class TillIntegrationTest {
         assertThat(runExample("--show-item", sku).requireSuccess()).startsWith(sku + ": stock 21, slice ");
         assertThat(client.findAccount(account).orElseThrow().balance()).isEqualTo(70);
         assertThat(client.findGiftCard(code).orElseThrow().balance()).isEqualTo(350);
+    }
+
+    @Test
+    void pythonExampleBooksEachSaleAfterItsJournalIsLostOrRolledBack() throws IOException {
+        String sku = chain.createItem(1_000);
+        Path journal = journalDirectory.resolve("journal.db");
+        runExample(sku + "=1").requireSuccess();
+        byte[] oldCopy = Files.readAllBytes(journal);
+        runExample(sku + "=1").requireSuccess();
+
+        Files.write(journal, oldCopy);
+        runExample(sku + "=1").requireSuccess();
+        Files.delete(journal);
+        runExample(sku + "=1").requireSuccess();
+        runExample(sku + "=1").requireSuccess();
+
+        chain.waitUntilMerged(STORE);
+        assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(5);
+    }
+
+    @Test
+    void pythonExampleResendsAWriteUnderItsOriginalTillName() {
+        String sku = chain.createItem(1_000);
+        try (PortReservation closedPort = PortReservation.reservePorts(1)) {
+            runExample("--nodes", "http://127.0.0.1:" + closedPort.getBasePort(), "--timeout-s", "0", sku + "=1")
+                    .requireFailure(1);
+        }
+
+        assertThat(runExample("--till", till + "-next-day").requireSuccess()).startsWith("recovered: sale 1 accepted");
+
+        assertThat(client.findOutcome(new Identity(till, 1))).isPresent();
     }
 
     @Test
