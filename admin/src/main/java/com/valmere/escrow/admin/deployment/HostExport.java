@@ -2,8 +2,10 @@ package com.valmere.escrow.admin.deployment;
 
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.ParallelTasks;
+import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.ExtendedCertificate;
+import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +37,7 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
             throw new CommandException(outputDirectory + " holds a whole deployment. Export to another directory.");
         }
         for (NodePlacement node : hostNodes) {
-            copyFile(source.getConfigFile(node.id()), target.getConfigFile(node.id()));
+            exportConfig(node.id(), target);
             copyFile(source.getCredentialsFile(node.id()), target.getCredentialsFile(node.id()));
             Path certificateFile = ExtendedCertificate.getFile(source.getCredentialsFile(node.id()));
             if (Files.exists(certificateFile)) {
@@ -44,6 +46,20 @@ public record HostExport(DeploymentDirectory source, Deployment deployment) {
         }
         copyFile(source.getAuthorityCertificatesFile(), target.getAuthorityCertificatesFile());
         ConfigFiles.writeJson(target.getDeploymentFile(), selectPeers(hostNodes));
+    }
+
+    /** An operator edits the receivers in {@code deployment.json}, after the nodes' files were written. */
+    private void exportConfig(NodeId node, DeploymentDirectory target) throws IOException {
+        NodeConfig config = ConfigFiles.readJson(source.getConfigFile(node), NodeConfig.class);
+        ChainSettings settings = config.settings().withReceiversOf(deployment.settings());
+        // A host's deployment.json has no receivers.
+        if (node.role() == NodeId.Role.HUB
+                && Files.exists(source.getSecretsFile())
+                && !settings.equals(config.settings())) {
+            ConfigFiles.writeJson(target.getConfigFile(node), config.withSettings(settings));
+        } else {
+            copyFile(source.getConfigFile(node), target.getConfigFile(node));
+        }
     }
 
     /** Returns the hubs and the stores of {@code hostNodes}, so that a host's files do not grow with the chain. */

@@ -3,15 +3,39 @@ package com.valmere.escrow.admin.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.node.config.ChainSettings;
+import com.valmere.escrow.node.config.NodeConfig;
+import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Timeouts;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HostExportTest {
+    @Test
+    void hubNodesGetTheReceiversOfTheDeploymentFile(@TempDir Path root) throws IOException {
+        URI url = URI.create("http://127.0.0.1:9/charges");
+        DeploymentDirectory source = new DeploymentDirectory(root.resolve("chain"));
+        Deployment created = new HostLayout(7_100, List.of())
+                .placeChain(
+                        new ChainSettings(1, 1, Timeouts.DEFAULT, new Receiver(url, 1_000), null),
+                        List.of("hub"),
+                        List.of("a"));
+        source.create(created);
+        ChainSettings edited = new ChainSettings(1, 1, Timeouts.DEFAULT, new Receiver(url, 0), null);
+
+        new HostExport(source, new Deployment(edited, created.nodes())).exportAllHosts(root.resolve("files"));
+
+        DeploymentDirectory host = new DeploymentDirectory(root.resolve("files", "hub"));
+        NodeConfig config = NodeConfig.read(host.getConfigFile(NodeId.ofHub(2, 1)));
+        assertThat(config.settings()).isEqualTo(edited);
+        assertThat(config.dataDirectory()).startsWith(host.root().toString());
+    }
+
     @Test
     void aHostGetsOnlyItsOwnKeysAndItsOwnStore(@TempDir Path root) throws IOException {
         DeploymentDirectory source = new DeploymentDirectory(root.resolve("chain"));

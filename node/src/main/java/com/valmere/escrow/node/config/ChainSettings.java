@@ -30,6 +30,10 @@ public record ChainSettings(
         }
     }
 
+    public ChainSettings withReceiversOf(ChainSettings other) {
+        return new ChainSettings(shardCount, initialStoreCount, timeouts, other.supplier, other.webhook);
+    }
+
     /** Returns these settings without the receivers, whose URLs may hold secrets that a store does not need. */
     public ChainSettings withoutReceivers() {
         return new ChainSettings(shardCount, initialStoreCount, timeouts, null, null);

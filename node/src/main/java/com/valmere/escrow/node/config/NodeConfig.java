@@ -21,6 +21,11 @@ public record NodeConfig(
         String credentialsFile,
         Map<NodeId, Address> peers,
         ChainSettings settings) {
+    public NodeConfig withSettings(ChainSettings newSettings) {
+        return new NodeConfig(
+                id, region, peerListenAddress, httpListenAddress, dataDirectory, credentialsFile, peers, newSettings);
+    }
+
     /** Reads {@code configFile}, and makes its paths absolute. */
     public static NodeConfig read(Path configFile) throws IOException {
         NodeConfig config = ConfigFiles.readJson(configFile, NodeConfig.class);
