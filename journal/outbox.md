@@ -41,6 +41,8 @@ Only `Retry-After` is committed, so that an election does not shorten it.
 
 ## Classifying a result
 
+The first two points concern the JDK's client, which [has been replaced](bug-f3-http-client.md).
+
 A list of exception types took a failed TLS handshake and a 200 with a truncated body for lost replies, and a 401 failed
 the whole backlog.
 

@@ -45,6 +45,7 @@ public final class HubNode implements Node {
     private final Replica<CommandResult> replica;
     private final LedgerRouter router;
     private final Archive archive;
+    private final Outbox outbox;
 
     private HubNode(
             NodeContext context,
@@ -72,8 +73,8 @@ public final class HubNode implements Node {
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);
         LinkChecks.serveRequests(context, replica);
-        Outbox.start(context, ledger, replica, submitter, settings.getOutboxSettings());
-        // A leadership transfer during an external action would leave that action in doubt.
+        this.outbox = Outbox.start(context, ledger, replica, submitter, router, settings.getOutboxSettings());
+        // A leadership transfer would repeat the running attempts at a receiver that deduplicates.
         LeaderBalancer.start(
                 context,
                 replica,
@@ -118,7 +119,7 @@ public final class HubNode implements Node {
 
     @Override
     public CompletableFuture<Void> prepareShutdown() {
-        return replica.transferLeadership();
+        return CompletableFuture.allOf(outbox.prepareShutdown(), replica.transferLeadership());
     }
 
     private RecordFile openRecordFile(NodeContext context) {

@@ -16,6 +16,7 @@ import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** Three hubs of production nodes in the simulator, 25 ms apart and 20 ms from the stores. */
 public final class SimulatedHubs {
     public static final int SHARD_COUNT = 2;
-    private static final HttpSender UNUSED_SENDER = (_, _, _) -> new CompletableFuture<>();
+    private static final HttpSender UNUSED_SENDER = (_, _, _, _) -> new CompletableFuture<>();
 
     public record Response(int status, JsonNode body, Map<String, String> headers) {
         public String getText(String field) {
@@ -40,6 +41,7 @@ public final class SimulatedHubs {
     public final Simulator simulator;
     private final HubSettings settings;
     private final RaftSettings raftSettings;
+    private final Map<NodeId, HubNode> nodes = new HashMap<>();
 
     public SimulatedHubs(long seed, int storeCount) {
         this(new Simulator(seed, SHARD_COUNT), new HubSettings(storeCount, null, null, UNUSED_SENDER));
@@ -86,8 +88,14 @@ public final class SimulatedHubs {
     public void startNode(NodeId id) {
         SimulatedHost host = simulator.getHost(id);
         NodeContext context = host.start();
-        HubNode.start(context, new RaftReplicaFactory(context, raftSettings), settings)
-                .registerRoutes(host.getRoutes());
+        HubNode node = HubNode.start(context, new RaftReplicaFactory(context, raftSettings), settings);
+        node.registerRoutes(host.getRoutes());
+        nodes.put(id, node);
+    }
+
+    /** Begins what SIGTERM does. */
+    public void stopNodeGracefully(NodeId id) {
+        nodes.get(id).prepareShutdown().thenRun(() -> simulator.schedule(0, simulator.getHost(id)::crash));
     }
 
     public NodeId awaitLeader(int shard) {

@@ -43,6 +43,8 @@ public final class JsonLogConfigurator extends ContextAwareBase implements Confi
         root.setLevel(Level.toLevel(System.getenv("ESCROW_LOG_LEVEL"), defaultLevel));
         // MicroRaft logs every pre-vote. The replica logs the changes of leadership itself.
         loggerContext.getLogger("io.microraft").setLevel(Level.ERROR);
+        // The HTTP client's debug messages quote a receiver's credential.
+        loggerContext.getLogger("org.apache.hc").setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 

@@ -5,7 +5,7 @@ import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.node.config.ConfigFiles;
 import com.valmere.escrow.node.config.NodeConfig;
-import com.valmere.escrow.node.outbox.JdkHttpSender;
+import com.valmere.escrow.node.outbox.ApacheHttpSender;
 import com.valmere.escrow.protocol.GiftCardHasher;
 import com.valmere.escrow.replication.RaftSettings;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
@@ -91,7 +91,7 @@ public final class NodeMain {
                                 settings.initialStoreCount(),
                                 settings.supplier(),
                                 settings.webhook(),
-                                new JdkHttpSender()));
+                                new ApacheHttpSender()));
         };
     }
 

@@ -1,5 +1,6 @@
 package com.valmere.escrow.node;
 
+import com.valmere.escrow.hub.outbox.Outbox;
 import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.node.warmup.LeaderWarmUp;
 import com.valmere.escrow.protocol.block.ColumnCodec;
@@ -35,6 +36,10 @@ public final class NodeProcess implements AutoCloseable {
     private static final int HUB_BACKGROUND_THREAD_COUNT = 16;
     private static final Duration HUNG_SYNC_AGE = Duration.ofSeconds(5);
     private static final long HANDOVER_TIMEOUT_MS = 3_000;
+
+    /** A hub node also waits for the results of external actions. */
+    private static final long HUB_HANDOVER_TIMEOUT_MS = Outbox.SHUTDOWN_TIMEOUT_MS + 500;
+
     private static final long DRAIN_TIMEOUT_MS = 2_000;
     private static final long DRAIN_POLL_INTERVAL_MS = 10;
 
@@ -132,7 +137,9 @@ public final class NodeProcess implements AutoCloseable {
         }
         CompletableFuture.supplyAsync(startedNode::prepareShutdown, loop)
                 .thenCompose(Function.identity())
-                .orTimeout(HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .orTimeout(
+                        config.id().role() == NodeId.Role.HUB ? HUB_HANDOVER_TIMEOUT_MS : HANDOVER_TIMEOUT_MS,
+                        TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> null)
                 .join();
         CompletableFuture<Void> drained = new CompletableFuture<>();

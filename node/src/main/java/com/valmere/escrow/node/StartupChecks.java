@@ -5,8 +5,8 @@ import java.util.List;
 
 /** Finds at a node's start what the JVM would report only at first use, which may be hours later and in every node. */
 final class StartupChecks {
-    /** A runtime built with jlink may lack these. They serve the outbox and Netty. */
-    private static final List<String> REQUIRED_MODULES = List.of("java.net.http", "jdk.unsupported");
+    /** A runtime built with jlink may lack these. They serve Netty and the outbox. */
+    private static final List<String> REQUIRED_MODULES = List.of("jdk.unsupported", "jdk.net", "java.security.jgss");
 
     private StartupChecks() {}
 

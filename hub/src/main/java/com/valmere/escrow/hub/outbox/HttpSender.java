@@ -1,11 +1,15 @@
 package com.valmere.escrow.hub.outbox;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The outbox's only network access, so that a simulation can replace it. */
 public interface HttpSender {
     /** The longest that one request may take. */
     long TIMEOUT_MS = 10_000;
+
+    /** The result of a request that {@code maySend} has stopped. */
+    NotSent EXPIRED = new NotSent("the attempt expired before its request was complete");
 
     /** What the sender knows about one request. */
     sealed interface Result {}
@@ -25,12 +29,16 @@ public interface HttpSender {
         }
     }
 
-    /** The receiver cannot have read the request body. */
+    /** The receiver cannot have read the whole request body. */
     record NotSent(String reason) implements Result {}
 
     /** The receiver may have run the request. */
     record Unanswered(String reason) implements Result {}
 
-    /** Posts {@code jsonBody} at most once. The future never fails, and may complete on any thread. */
-    CompletableFuture<Result> post(Receiver receiver, String idempotencyKey, byte[] jsonBody);
+    /**
+     * Posts {@code jsonBody} at most once. The future never fails, and may complete on any thread.
+     *
+     * @param maySend called on any thread, immediately before the request's last byte; if false, that byte is never sent
+     */
+    CompletableFuture<Result> post(Receiver receiver, String idempotencyKey, byte[] jsonBody, BooleanSupplier maySend);
 }

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.http.ActionDocuments;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.outbox.DeliveryQueue.Delivery;
 import com.valmere.escrow.hub.routing.CommandSubmitter;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.ActionProgress;
 import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -12,15 +13,16 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerSettings;
 import com.valmere.escrow.hub.wire.Tick;
-import com.valmere.escrow.hub.wire.UpdateAction;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.http.Json;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,11 +30,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends the shard's pending external actions while this node leads. Every attempt is committed before it is sent, with
- * a compare-and-set that also fences a deposed leader, so the next leader knows that the receiver may have run it. The
- * backoff is soft state. Confined to the node's event loop.
+ * a compare-and-set, so the next leader knows that the receiver may have run it. A committed attempt is a lease: its
+ * request may leave for {@link #SEND_TIMEOUT_MS}, and a new leader waits longer than that before it declares a doubt.
+ * The backoff is soft state. Confined to the node's event loop.
  */
 public final class Outbox {
     private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
+
+    /** The longest that {@link #prepareShutdown} takes: one request, and the commit of its result. */
+    public static final long SHUTDOWN_TIMEOUT_MS = HttpSender.TIMEOUT_MS + 1_500;
+
+    /** Runs from before an attempt's commit, and so includes the commit, the connection and the TLS handshake. */
+    static final long SEND_TIMEOUT_MS = 5_000;
+
+    /** How long a new leader leaves open attempts to its predecessors, which may still send them and report results. */
+    static final long TAKEOVER_GRACE_PERIOD_MS = SEND_TIMEOUT_MS + 3_000;
+
+    /** Lets the attempts that a stopping leader has just begun reach this node's ledger. */
+    private static final long SHUTDOWN_DELAY_MS = 500;
 
     private static final long POLL_INTERVAL_MS = 100;
     private static final long INITIAL_BACKOFF_MS = 250;
@@ -44,6 +59,7 @@ public final class Outbox {
     private final Ledger ledger;
     private final Replica<?> replica;
     private final CommandSubmitter submitter;
+    private final ResultRecorder recorder;
     private final HttpSender sender;
     private final List<Destination> destinations = new ArrayList<>();
     private final @Nullable Destination supplier;
@@ -53,18 +69,28 @@ public final class Outbox {
     /** The pending actions that are queued, in an attempt, or without a receiver. */
     private final LongOpenHashSet knownActionIds = new LongOpenHashSet();
 
+    /** The actions that this leader has attempted in its grace period, for which it need not await a predecessor. */
+    private final LongOpenHashSet attemptedActionIds = new LongOpenHashSet();
+
     private boolean isWebhookSettingChecked;
+    private long gracePeriodEndMs = Long.MIN_VALUE;
+    private boolean isShuttingDown;
+
+    /** This node's requests to receivers that cannot deduplicate, until their results are committed. */
+    private int unrecordedRequestCount;
 
     private Outbox(
             NodeContext context,
             Ledger ledger,
             Replica<?> replica,
             CommandSubmitter submitter,
+            LedgerClient client,
             OutboxSettings settings) {
         this.context = context;
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
+        this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
         this.supplier = addDestination(settings.supplier(), destinations);
         this.webhook = addDestination(settings.compensationWebhook(), destinations);
@@ -72,15 +98,71 @@ public final class Outbox {
                 .createCounter("escrow_hub_external_action_attempts_total", "Requests sent for external actions.");
     }
 
-    public static void start(
+    public static Outbox start(
             NodeContext context,
             Ledger ledger,
             Replica<?> replica,
             CommandSubmitter submitter,
+            LedgerClient client,
             OutboxSettings settings) {
-        Outbox outbox = new Outbox(context, ledger, replica, submitter, settings);
-        replica.addLeadershipListener(() -> outbox.isWebhookSettingChecked = false);
+        Outbox outbox = new Outbox(context, ledger, replica, submitter, client, settings);
+        replica.addLeadershipListener(outbox::handleLeadershipChange);
         context.loop().scheduleRepeatedly(POLL_INTERVAL_MS, outbox::pollLedger);
+        return outbox;
+    }
+
+    /**
+     * Begins no more attempts, and completes once the open ones that a receiver could not deduplicate have their results.
+     * A follower waits too, because a shard whose nodes all stop needs a quorum to commit those results.
+     */
+    public CompletableFuture<Void> prepareShutdown() {
+        isShuttingDown = true;
+        if (unrecordedRequestCount == 0
+                && ledger.getPendingActions().values().stream().noneMatch(this::lacksDeduplication)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long deadlineMs = context.loop().getMonotonicTimeMs() + SHUTDOWN_TIMEOUT_MS;
+        return Futures.createTimer(context.loop(), SHUTDOWN_DELAY_MS)
+                .thenCompose(_ -> awaitResults(
+                        ledger.getPendingActions().values().stream()
+                                .filter(action -> action.getProgress().getIsAttemptOpen() && lacksDeduplication(action))
+                                .toList(),
+                        deadlineMs));
+    }
+
+    private CompletableFuture<Void> awaitResults(List<ExternalAction> openActions, long deadlineMs) {
+        boolean isWaiting = replica.hasQuorum()
+                && context.loop().getMonotonicTimeMs() < deadlineMs
+                && (unrecordedRequestCount > 0
+                        || openActions.stream()
+                                .anyMatch(action -> Objects.equals(action, getPendingAction(action.getId()))));
+        return isWaiting
+                ? Futures.createTimer(context.loop(), POLL_INTERVAL_MS)
+                        .thenCompose(_ -> awaitResults(openActions, deadlineMs))
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private boolean lacksDeduplication(ExternalAction action) {
+        Destination destination = getDestination(action);
+        return destination != null
+                && destination.receiver().deduplicationWindowMs() <= AttemptRules.KEY_EXPIRY_MARGIN_MS;
+    }
+
+    private @Nullable Destination getDestination(ExternalAction action) {
+        return action.hasSupplierCharge() ? supplier : webhook;
+    }
+
+    private void handleLeadershipChange() {
+        isWebhookSettingChecked = false;
+        attemptedActionIds.clear();
+        gracePeriodEndMs = context.loop().getMonotonicTimeMs() + TAKEOVER_GRACE_PERIOD_MS;
+        if (replica.isLeader()) {
+            queueActions();
+        }
+    }
+
+    private boolean isInGracePeriod() {
+        return context.loop().getMonotonicTimeMs() < gracePeriodEndMs;
     }
 
     private static @Nullable Destination addDestination(@Nullable Receiver receiver, List<Destination> destinations) {
@@ -117,16 +199,23 @@ public final class Outbox {
     }
 
     private void queueNewActions() {
-        Collection<ExternalAction> pendingActions = ledger.getPendingActions().values();
         // The id of an ended action leaves knownActionIds when it is next due, so equal sizes delay a new action only
         // until then.
-        if (pendingActions.size() == knownActionIds.size()) {
-            return;
+        if (ledger.getPendingActions().size() != knownActionIds.size() || isInGracePeriod()) {
+            queueActions();
         }
-        for (ExternalAction action : pendingActions) {
-            Destination destination = action.hasSupplierCharge() ? supplier : webhook;
-            if (knownActionIds.add(action.getId()) && destination != null) {
+    }
+
+    /** During the grace period, a known action too may have a {@code Retry-After} that another leader has received. */
+    private void queueActions() {
+        boolean isInGracePeriod = isInGracePeriod();
+        for (ExternalAction action : ledger.getPendingActions().values()) {
+            Destination destination = getDestination(action);
+            boolean isNew = knownActionIds.add(action.getId());
+            if (destination != null && isNew) {
                 destination.queue().addDelivery(new Delivery(action.getId(), 0, 0));
+            }
+            if (destination != null && (isNew || isInGracePeriod)) {
                 applyRetryAfter(destination, action.getProgress());
             }
         }
@@ -134,7 +223,7 @@ public final class Outbox {
 
     private void startDueAttempts(Destination destination) {
         long nowMs = context.loop().getMonotonicTimeMs();
-        while (replica.isLeader()) {
+        while (replica.isLeader() && !isShuttingDown) {
             Delivery delivery = destination.queue().startDelivery(nowMs);
             if (delivery == null) {
                 return;
@@ -144,7 +233,7 @@ public final class Outbox {
                 destination.queue().finishDelivery(delivery);
                 knownActionIds.remove(delivery.actionId());
             } else {
-                beginAttempt(destination, action, () -> finishDelivery(destination, delivery));
+                beginAttempt(destination, delivery, action);
             }
         }
     }
@@ -153,23 +242,66 @@ public final class Outbox {
         return ledger.getPendingActions().get(id);
     }
 
-    private void beginAttempt(Destination destination, ExternalAction action, Runnable onFinished) {
+    private void beginAttempt(Destination destination, Delivery delivery, ExternalAction action) {
         ActionProgress progress = AttemptRules.beginAttempt(
                 action.getProgress(), destination.receiver(), context.loop().getWallTimeMs());
-        Runnable onCommitted = progress.getState() == State.STATE_PENDING
-                ? () -> sendRequest(destination, action, progress, onFinished)
-                : onFinished;
-        commitProgress(action.getId(), action.getRevision(), progress, onCommitted, onFinished);
+        if (progress.getState() == State.STATE_IN_DOUBT
+                && isInGracePeriod()
+                && !attemptedActionIds.contains(action.getId())) {
+            destination.queue().finishDelivery(delivery);
+            long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;
+            destination
+                    .queue()
+                    .addDelivery(new Delivery(action.getId(), Math.max(1, delivery.failureCount()), dueAtMs));
+            return;
+        }
+        if (isInGracePeriod()) {
+            attemptedActionIds.add(action.getId());
+        }
+        logFailure(action, progress);
+        BooleanSupplier maySend = startSendTimeout();
+        Runnable onFinished = () -> finishDelivery(destination, delivery);
+        Futures.runAfter(
+                context.loop(),
+                submitter.submit(ResultRecorder.createUpdate(action.getId(), action.getRevision(), progress)),
+                result -> {
+                    if (result.getStatus() == CommandResult.Status.STATUS_OK
+                            && progress.getState() == State.STATE_PENDING) {
+                        int requestCount = lacksDeduplication(action) ? 1 : 0;
+                        unrecordedRequestCount += requestCount;
+                        sendRequest(destination, action, progress, maySend, () -> {
+                            unrecordedRequestCount -= requestCount;
+                            onFinished.run();
+                        });
+                    } else {
+                        onFinished.run();
+                    }
+                },
+                onFinished);
+    }
+
+    /** Reads both clocks, because the monotonic one stops while a machine is suspended. The result is thread-safe. */
+    private BooleanSupplier startSendTimeout() {
+        long monotonicDeadlineMs = context.loop().getMonotonicTimeMs() + SEND_TIMEOUT_MS;
+        long wallDeadlineMs = context.loop().getWallTimeMs() + SEND_TIMEOUT_MS;
+        return () -> context.loop().getWallTimeMs() < wallDeadlineMs
+                && context.loop().getMonotonicTimeMs() < monotonicDeadlineMs;
     }
 
     private void sendRequest(
-            Destination destination, ExternalAction action, ActionProgress progress, Runnable onFinished) {
+            Destination destination,
+            ExternalAction action,
+            ActionProgress progress,
+            BooleanSupplier maySend,
+            Runnable onFinished) {
         attemptCounter.accept(1);
         byte[] body = Json.MAPPER.writeValueAsBytes(ActionDocuments.describeRequest(action));
         boolean wasOpen = action.getProgress().getIsAttemptOpen();
+        ExternalAction openedAction =
+                action.toBuilder().setRevision(action.getRevision() + 1).build();
         Futures.runAfter(
                 context.loop(),
-                sender.post(destination.receiver(), ActionDocuments.getIdempotencyKey(action), body),
+                sender.post(destination.receiver(), ActionDocuments.getIdempotencyKey(action), body, maySend),
                 result -> {
                     ActionProgress next = AttemptRules.finishAttempt(
                             progress, wasOpen, result, context.loop().getWallTimeMs());
@@ -177,7 +309,12 @@ public final class Outbox {
                     if (result instanceof HttpSender.Answered answer) {
                         destination.queue().recordAnswer(answer, context.loop().getMonotonicTimeMs());
                     }
-                    commitProgress(action.getId(), action.getRevision() + 1, next, onFinished, onFinished);
+                    logFailure(action, next);
+                    Futures.runAfter(
+                            context.loop(),
+                            recorder.recordResult(openedAction, next),
+                            _ -> onFinished.run(),
+                            onFinished);
                 },
                 onFinished);
     }
@@ -191,21 +328,10 @@ public final class Outbox {
         }
     }
 
-    private void commitProgress(
-            long id, int expectedRevision, ActionProgress progress, Runnable onCommitted, Runnable onNotCommitted) {
+    private static void logFailure(ExternalAction action, ActionProgress progress) {
         if (progress.getState() == State.STATE_FAILED || progress.getState() == State.STATE_IN_DOUBT) {
-            LOGGER.warn("External action {} becomes {}: {}", id, progress.getState(), progress.getDetail());
+            LOGGER.warn("External action {} becomes {}: {}", action.getId(), progress.getState(), progress.getDetail());
         }
-        UpdateAction.Builder update = UpdateAction.newBuilder()
-                .setId(id)
-                .setExpectedRevision(expectedRevision)
-                .setProgress(progress);
-        Futures.runAfter(
-                context.loop(),
-                submitter.submit(
-                        LedgerCommand.newBuilder().setUpdateAction(update).build()),
-                result -> (result.getStatus() == CommandResult.Status.STATUS_OK ? onCommitted : onNotCommitted).run(),
-                onNotCommitted);
     }
 
     private void finishDelivery(Destination destination, Delivery delivery) {

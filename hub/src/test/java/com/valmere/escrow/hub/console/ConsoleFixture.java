@@ -30,6 +30,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +60,8 @@ abstract class ConsoleFixture {
                 new HubSettings(storeCount, supplier, null, ConsoleFixture::answerCharge));
     }
 
-    private static CompletableFuture<HttpSender.Result> answerCharge(Receiver receiver, String key, byte[] body) {
+    private static CompletableFuture<HttpSender.Result> answerCharge(
+            Receiver receiver, String key, byte[] body, BooleanSupplier maySend) {
         boolean isRejected = new String(body, StandardCharsets.UTF_8).contains("dairy");
         return CompletableFuture.completedFuture(
                 isRejected ? new HttpSender.Answered(422) : new HttpSender.Unanswered("TimeoutException"));

@@ -17,10 +17,12 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -33,6 +35,11 @@ class OutboxTest {
 
     private final List<Request> requests = new ArrayList<>();
     private Function<Request, Result> receiver = _ -> new Answered(200);
+    private long responseTimeMs = 30;
+
+    /** While not null, collects requests that have not left their node. */
+    private List<CompletableFuture<Void>> heldRequests;
+
     private int openRequestCount;
     private int maxOpenRequestCount;
     private Simulator simulator;
@@ -47,12 +54,20 @@ class OutboxTest {
         store = ScriptedStore.connectStores(simulator, 1).getFirst();
     }
 
-    private CompletableFuture<Result> post(Receiver target, String key, byte[] body) {
+    private CompletableFuture<Result> post(Receiver target, String key, byte[] body, BooleanSupplier maySend) {
+        if (heldRequests != null) {
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            heldRequests.add(release);
+            return release.thenCompose(_ -> post(target, key, body, maySend));
+        }
+        if (!maySend.getAsBoolean()) {
+            return CompletableFuture.completedFuture(HttpSender.EXPIRED);
+        }
         requests.add(new Request(target.url(), key, Json.MAPPER.readTree(body)));
         maxOpenRequestCount = Math.max(maxOpenRequestCount, ++openRequestCount);
         Result result = receiver.apply(requests.getLast());
         CompletableFuture<Result> future = new CompletableFuture<>();
-        simulator.schedule(result.equals(TIMEOUT) ? HttpSender.TIMEOUT_MS : 30, () -> {
+        simulator.schedule(result.equals(TIMEOUT) ? HttpSender.TIMEOUT_MS : responseTimeMs, () -> {
             openRequestCount--;
             future.complete(result);
         });
@@ -207,6 +222,100 @@ class OutboxTest {
                 .containsAll(listActions("done").stream()
                         .map(action -> action.get("idempotency_key").asString())
                         .toList());
+    }
+
+    @Test
+    void pausedLeaderSendsNothingOnceAnOperatorCanRetry() {
+        startChain(1, 0);
+        NodeId leader = hubs.awaitLeader(1);
+        List<CompletableFuture<Void>> pausedRequests = new ArrayList<>();
+        heldRequests = pausedRequests;
+        addCharges("acme", 1, 1);
+        simulator.runUntil(() -> !pausedRequests.isEmpty());
+        heldRequests = null;
+        simulator.getHost(leader).pause();
+        NodeId follower = leader.getPeers().getFirst();
+        simulator.runFor(3_000);
+        JsonNode action;
+        do {
+            action = hubs.send(follower, "GET", "/v1/external-actions", "")
+                    .body()
+                    .at("/external_actions/0");
+        } while (!action.path("state").asString().equals("in_doubt"));
+        hubs.send(follower, "POST", "/v1/external-actions/" + action.get("id") + "/retry", "");
+
+        simulator.getHost(leader).resume();
+        pausedRequests.getFirst().complete(null);
+        simulator.runFor(10_000);
+
+        assertThat(requests).hasSize(1);
+        assertThat(listActions("done")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 300, false", "200, 9500, false", "429, 3000, false", "200, 300, true", "200, 9500, true"})
+    void gracefulStopLeavesNoChargeInDoubt(int firstStatus, long firstResponseTimeMs, boolean stopsFollowers) {
+        startChain(1, 0);
+        NodeId leader = hubs.awaitLeader(1);
+        List<NodeId> stoppedNodes = stopsFollowers ? leader.getGroupMembers() : List.of(leader);
+        receiver = _ -> new Answered(firstStatus);
+        responseTimeMs = firstResponseTimeMs;
+        addCharges("acme", 1, 100);
+        simulator.runUntil(() -> requests.size() == DeliveryQueue.MAX_CONCURRENT_ATTEMPT_COUNT);
+        receiver = _ -> new Answered(200);
+        responseTimeMs = 30;
+
+        stoppedNodes.forEach(hubs::stopNodeGracefully);
+        simulator.runFor(Outbox.SHUTDOWN_TIMEOUT_MS + 500);
+        assertThat(stoppedNodes).noneMatch(id -> simulator.getHost(id).isRunning());
+        stoppedNodes.forEach(hubs::startNode);
+        simulator.runFor(20_000);
+
+        assertThat(listActions("done")).hasSize(100);
+        assertThat(requests).hasSize(firstStatus == 200 ? 100 : 100 + DeliveryQueue.MAX_CONCURRENT_ATTEMPT_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 60_000})
+    void deposedLeaderReportsItsSuccessesAfterAPartition(long partitionMs) {
+        startChain(1, 0);
+        NodeId leader = hubs.awaitLeader(1);
+        responseTimeMs = 1_000;
+        addCharges("acme", 1, 10);
+        simulator.runUntil(() -> requests.size() == 10);
+
+        simulator.getNetwork().isolate(leader::equals);
+        simulator.runFor(partitionMs);
+        simulator.getNetwork().healAll();
+        simulator.runFor(20_000);
+
+        assertThat(listActions("done")).hasSize(10);
+        assertThat(requests).hasSize(10);
+    }
+
+    @Test
+    void returningLeaderObeysARetryAfterThatAnotherLeaderReceived() {
+        startChain(1, 0);
+        NodeId firstLeader = hubs.awaitLeader(1);
+        receiver = _ -> new Answered(429);
+        addCharges("acme", 1, 1);
+        simulator.runFor(20_000);
+        simulator.getHost(firstLeader).pause();
+        receiver = _ -> new Answered(429, 3_000_000, false);
+        simulator.runFor(5_000);
+        simulator.getHost(firstLeader).resume();
+        simulator.runFor(5_000);
+        requests.clear();
+
+        for (NodeId leader = hubs.awaitLeader(1); !leader.equals(firstLeader); leader = hubs.awaitLeader(1)) {
+            simulator.getHost(leader).crash();
+            simulator.runFor(3_000);
+            hubs.startNode(leader);
+            simulator.runFor(3_000);
+        }
+        simulator.runFor(20_000);
+
+        assertThat(requests).isEmpty();
     }
 
     @Test

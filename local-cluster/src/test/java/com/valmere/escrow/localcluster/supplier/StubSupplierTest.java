@@ -8,7 +8,7 @@ import com.valmere.escrow.hub.outbox.HttpSender.Answered;
 import com.valmere.escrow.hub.outbox.Receiver;
 import com.valmere.escrow.localcluster.supplier.ChargeRecord.Charge;
 import com.valmere.escrow.localcluster.supplier.StubSupplier.Behavior;
-import com.valmere.escrow.node.outbox.JdkHttpSender;
+import com.valmere.escrow.node.outbox.ApacheHttpSender;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tests the supplier together with the outbox's real HTTP sender. */
 class StubSupplierTest {
-    private final HttpSender sender = new JdkHttpSender();
+    private final HttpSender sender = new ApacheHttpSender();
 
     @TempDir
     private Path directory;
@@ -67,7 +67,11 @@ class StubSupplierTest {
     }
 
     private HttpSender.Result postCharge(StubSupplier supplier, String key, int amount) {
-        return sender.post(new Receiver(supplier.getUrl(), 0), key, ("{\"amount\":" + amount + "}").getBytes(UTF_8))
+        return sender.post(
+                        new Receiver(supplier.getUrl(), 0),
+                        key,
+                        ("{\"amount\":" + amount + "}").getBytes(UTF_8),
+                        () -> true)
                 .join();
     }
 }

@@ -48,7 +48,7 @@ class BorrowLatencyTest {
 
     @BeforeEach
     void startChain() throws IOException {
-        HubSettings settings = new HubSettings(STORE_COUNT, null, null, (_, _, _) -> new CompletableFuture<>());
+        HubSettings settings = new HubSettings(STORE_COUNT, null, null, (_, _, _, _) -> new CompletableFuture<>());
         SimulatedCluster cluster = new SimulatedCluster(
                 simulator, settings, StoreSettings.DEFAULT, STORE_COUNT, 3, this::createRecordingFactory);
         List<NodeId> nodes = cluster.getNodeIds().stream()

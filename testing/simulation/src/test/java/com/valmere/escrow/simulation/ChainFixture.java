@@ -42,7 +42,7 @@ abstract class ChainFixture {
 
     @BeforeEach
     void startChain() throws IOException {
-        HttpSender supplier = (_, _, _) -> {
+        HttpSender supplier = (_, _, _, _) -> {
             supplierRequestCount++;
             return CompletableFuture.completedFuture(new HttpSender.Answered(200));
         };

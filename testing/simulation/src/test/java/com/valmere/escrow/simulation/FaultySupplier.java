@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -40,10 +41,12 @@ final class FaultySupplier implements HttpSender {
     }
 
     @Override
-    public CompletableFuture<Result> post(Receiver receiver, String idempotencyKey, byte[] jsonBody) {
+    public CompletableFuture<Result> post(
+            Receiver receiver, String idempotencyKey, byte[] jsonBody, BooleanSupplier maySend) {
         CompletableFuture<Result> result = new CompletableFuture<>();
         simulator.schedule(random.nextInt(300), () -> {
-            Result answer = handleRequest(idempotencyKey, Json.MAPPER.readTree(jsonBody));
+            Result answer =
+                    !maySend.getAsBoolean() ? EXPIRED : handleRequest(idempotencyKey, Json.MAPPER.readTree(jsonBody));
             simulator.schedule(
                     random.nextLong(answer instanceof Unanswered ? TIMEOUT_MS : 300), () -> result.complete(answer));
         });

@@ -34,7 +34,7 @@ class RoamingAllowanceTest {
             new ObservedReplicas(simulator, SNAPSHOT_INTERVAL_ENTRIES, new ChainModel(2, 2));
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulator,
-            new HubSettings(2, null, null, (_, _, _) -> new CompletableFuture<>()),
+            new HubSettings(2, null, null, (_, _, _, _) -> new CompletableFuture<>()),
             StoreSettings.DEFAULT,
             2,
             NodeId.REPLICA_COUNT,

@@ -50,7 +50,7 @@ public final class SimulatedChain implements Chain, ChainClient {
         this.areStoresReplicated = areStoresReplicated;
         this.simulator = new Simulator(seed, shardCount);
         this.storeCount = storeCount;
-        HttpSender supplier = (_, _, _) -> CompletableFuture.completedFuture(new HttpSender.Answered(200));
+        HttpSender supplier = (_, _, _, _) -> CompletableFuture.completedFuture(new HttpSender.Answered(200));
         cluster = new SimulatedCluster(
                 simulator,
                 new HubSettings(storeCount, SUPPLIER, null, supplier),

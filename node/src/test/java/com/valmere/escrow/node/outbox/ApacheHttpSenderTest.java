@@ -2,6 +2,7 @@ package com.valmere.escrow.node.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -20,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -34,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,15 +48,17 @@ import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends to an HTTPS receiver on loopback. */
-class JdkHttpSenderTest {
+class ApacheHttpSenderTest {
     private static final String KEY_STORE_PASSWORD = "password";
     private static SSLContext tlsContext;
+    private static SSLContext clientTlsContext;
 
     private final List<Headers> requests = new CopyOnWriteArrayList<>();
     private volatile HttpHandler handler = exchange -> exchange.sendResponseHeaders(200, -1);
-    private HttpSender sender = new JdkHttpSender(HttpClient.newBuilder().sslContext(tlsContext));
+    private HttpSender sender = new ApacheHttpSender(() -> clientTlsContext);
     private HttpsServer server;
     private String credentialFile;
+    private volatile boolean maySend = true;
 
     @BeforeAll
     static void createCertificate(@TempDir Path directory)
@@ -72,6 +76,8 @@ class JdkHttpSenderTest {
         trust.init(keyStore);
         tlsContext = SSLContext.getInstance("TLS");
         tlsContext.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        clientTlsContext = SSLContext.getInstance("TLS");
+        clientTlsContext.init(null, trust.getTrustManagers(), null);
     }
 
     @BeforeEach
@@ -95,7 +101,7 @@ class JdkHttpSenderTest {
 
     @Test
     void requestToAnUntrustedCertificateIsNotSent() {
-        sender = new JdkHttpSender();
+        sender = new ApacheHttpSender();
 
         assertThat(postCharge()).isInstanceOf(NotSent.class).asString().contains("TLS handshake");
         assertThat(requests).isEmpty();
@@ -111,6 +117,57 @@ class JdkHttpSenderTest {
                 socket.shutdownOutput();
 
                 assertThat(result.join()).isInstanceOf(NotSent.class);
+            }
+        }
+    }
+
+    @Test
+    void requestIsNotSentIfTls13RejectsTheClientAfterItsLastHandshakeMessage() throws IOException {
+        try (SSLServerSocket listener = (SSLServerSocket)
+                tlsContext.getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            listener.setEnabledProtocols(new String[] {"TLSv1.3"});
+            listener.setNeedClientAuth(true);
+            for (int i = 0; i < 20; i++) {
+                CompletableFuture<Result> result = postCharge(listener.getLocalPort());
+                try (SSLSocket socket = (SSLSocket) listener.accept()) {
+                    assertThatIOException().isThrownBy(socket::startHandshake);
+                }
+
+                assertThat(result.join()).isInstanceOf(NotSent.class);
+            }
+        }
+    }
+
+    @Test
+    void expiredRequestIsNeverCompleted() {
+        maySend = false;
+
+        assertThat(postCharge()).isEqualTo(HttpSender.EXPIRED);
+        assertThat(requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HTTP/1.0, 200, Content-Length: 0", "HTTP/1.1, 204, Transfer-Encoding: chunked"})
+    void eachRequestHasItsOwnConnectionAndItsStatusCounts(String version, int status, String header)
+            throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            listener.setSoTimeout(30_000);
+            Receiver receiver = new Receiver(URI.create("http://127.0.0.1:" + listener.getLocalPort()), 0);
+            List<Socket> sockets = new ArrayList<>();
+            for (int i = 0; i < 2; i++) {
+                CompletableFuture<Result> result = sender.post(receiver, "key", "{}".getBytes(UTF_8), () -> true);
+                sockets.add(listener.accept());
+                for (int lastByte = 0; lastByte != '}'; ) {
+                    lastByte = sockets.getLast().getInputStream().read();
+                    assertThat(lastByte).isNotNegative();
+                }
+                String response = "%s %d OK\r\n%s\r\n\r\n".formatted(version, status, header);
+                sockets.getLast().getOutputStream().write(response.getBytes(UTF_8));
+
+                assertThat(result.join()).isEqualTo(new Answered(status));
+            }
+            for (Socket socket : sockets) {
+                socket.close();
             }
         }
     }
@@ -199,6 +256,6 @@ class JdkHttpSenderTest {
 
     private CompletableFuture<Result> postCharge(int port) {
         Receiver receiver = new Receiver(URI.create("https://127.0.0.1:" + port + "/"), 0, credentialFile);
-        return sender.post(receiver, "key", "{}".getBytes(UTF_8));
+        return sender.post(receiver, "key", "{}".getBytes(UTF_8), () -> maySend);
     }
 }
