@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.ledger.LedgerView;
+import com.valmere.escrow.hub.routing.CommandSplitter;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.AuditCut;
 import com.valmere.escrow.hub.wire.AuditRequest;
@@ -169,7 +170,12 @@ public final class AuditSession {
     private CompletableFuture<AuditResponse> recordGapAdjustments(BookGaps booking) {
         return booking.getFirstIndex() == booking.getEndIndex()
                 ? CompletableFuture.completedFuture(DONE)
-                : submitCommand(LedgerCommand.newBuilder().setBookGaps(booking));
+                : CommandSplitter.submitCommand(
+                        context.id().toString(),
+                        booking,
+                        () -> submitCommand(LedgerCommand.newBuilder().setBookGaps(booking)),
+                        fragment -> submitCommand(LedgerCommand.newBuilder()
+                                .setBookGaps(BookGaps.newBuilder().setFragment(fragment))));
     }
 
     private CompletableFuture<AuditResponse> saveCheckpoint(PositionsByStore positions) {

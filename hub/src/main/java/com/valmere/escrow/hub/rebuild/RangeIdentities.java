@@ -19,6 +19,9 @@ final class RangeIdentities {
     /** Eight full blocks, which the rebuild decodes while the store's tills wait. */
     private static final long MAX_POSITION_COUNT = 8L * BlockEncoder.MAX_OPERATION_COUNT;
 
+    /** A record is read in one message. Only tens of thousands of till names reach this size. */
+    private static final int MAX_RECORD_SIZE_BYTES = 8 << 20;
+
     private final ArchivedHistory history;
 
     /** The shards' ranges are usually equal. */
@@ -30,7 +33,10 @@ final class RangeIdentities {
 
     Optional<MergeRecord> createRecord(MergedRange range) throws IOException {
         long lastPosition = range.getArchivedPosition();
-        long afterPosition = Math.max(range.getAfterPosition(), lastPosition - MAX_POSITION_COUNT);
+        return createRecord(Math.max(range.getAfterPosition(), lastPosition - MAX_POSITION_COUNT), lastPosition);
+    }
+
+    private Optional<MergeRecord> createRecord(long afterPosition, long lastPosition) throws IOException {
         if (afterPosition == lastPosition) {
             return Optional.empty();
         }
@@ -44,6 +50,9 @@ final class RangeIdentities {
                             history.storage(), history.selectExtents(afterPosition, lastPosition))
                     .toByteString();
             identitiesByRange.put(key, identities);
+        }
+        if (identities.size() > MAX_RECORD_SIZE_BYTES) {
+            return createRecord(afterPosition + Math.ceilDiv(lastPosition - afterPosition, 2), lastPosition);
         }
         return Optional.of(MergeRecord.newBuilder()
                 .setIdentities(key.toBuilder().setIdentities(identities))

@@ -64,10 +64,11 @@ final class RebuildCommands {
         reconcilers.forEach(ShardReconciler::removeSupersededOperations);
         List<Line> stock = counts.computeStock(storage, extents);
         reports.forEach(report -> report.addCount(stock));
-        RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder()
-                .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
-                .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
+        RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder();
         if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
+            fullRestartPoint
+                    .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
+                    .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
             UnmatchedVoids.addToRestartPoint(fullRestartPoint, storage, extents);
         }
         int store = shards.getFirst().getSession().getStore();

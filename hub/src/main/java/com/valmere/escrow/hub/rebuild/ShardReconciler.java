@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 
 /**
  * Derives one shard's part of a rebuild, after which its balances include each operation of the history exactly once.
@@ -162,8 +163,9 @@ final class ShardReconciler {
                 .setPartCount(parts.size())
                 .setIsHistoryChanged(isHistoryChanged);
         // These follow the commit, which invalidates the outdated proofs that would otherwise overrule them.
-        fingerprintsByGap.forEach(
-                (gap, fingerprints) -> command.addRecords(MergedRanges.createGapRecord(gap, fingerprints)));
+        fingerprintsByGap.forEach((gap, fingerprints) -> fingerprints.stream()
+                .gather(Gatherers.windowFixed(MAX_PART_ENTRY_COUNT))
+                .forEach(part -> command.addRecords(MergedRanges.createGapRecord(gap, part))));
         for (MergedRange.Builder range : newRanges) {
             putRange(range.setLastOperation(range.getLastEvent())
                     .setArchivedPosition(range.getLastPosition())

@@ -4,7 +4,6 @@ import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.HistoryDigests;
 import com.valmere.escrow.hub.ledger.session.Generations;
-import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.RestartPoint;
@@ -185,7 +184,6 @@ record StoreRebuilder(
     private CompletableFuture<Void> submitResult(int shard, MergedBranches branches, ShardReconciler.Result result) {
         return sessions.appendRecords(
                         shard, branches, result.parts().stream().map(List::of).toList())
-                .thenCompose(_ ->
-                        sessions.submitCommand(shard, LedgerCommand.newBuilder().setRebuildStore(result.command())));
+                .thenCompose(_ -> sessions.submitRebuild(shard, result.command()));
     }
 }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.rebuild;
 
+import com.valmere.escrow.hub.routing.CommandSplitter;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.CommandResult;
@@ -9,6 +10,7 @@ import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergeRecordQuery;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
+import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.UnavailableException;
 import com.valmere.escrow.runtime.http.Problem;
@@ -36,6 +38,17 @@ record StoreSessions(LedgerClient ledger, int shardCount) {
                 throw new Problem(409, "conflict", result.getDetail());
             }
         });
+    }
+
+    CompletableFuture<Void> submitRebuild(int shard, RebuildStore command) {
+        return CommandSplitter.submitCommand(
+                "store " + command.getFinalReport().getStore(),
+                command,
+                () -> submitCommand(shard, LedgerCommand.newBuilder().setRebuildStore(command)),
+                fragment -> submitCommand(
+                        shard,
+                        LedgerCommand.newBuilder()
+                                .setRebuildStore(RebuildStore.newBuilder().setFragment(fragment))));
     }
 
     /** Returns the records that {@code branches} counts. */

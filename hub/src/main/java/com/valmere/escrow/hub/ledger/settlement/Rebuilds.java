@@ -17,6 +17,7 @@ import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.hub.wire.UncertainIdentities;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -40,6 +41,7 @@ public final class Rebuilds {
     private final ReportMerger reportMerger;
     private final LedgerClock clock;
     private final Settings settings;
+    private final CommandFragments fragments = new CommandFragments();
     private final Int2IntOpenHashMap lastIndexByStore = new Int2IntOpenHashMap();
     private RebuildsImage image = RebuildsImage.getDefaultInstance();
 
@@ -58,17 +60,19 @@ public final class Rebuilds {
         this.settings = settings;
     }
 
-    /** The image includes the divergences and the merged histories. */
+    /** The image includes the divergences, the merged histories and the fragments. */
     public RebuildsImage getImage() {
         return image.toBuilder()
                 .addAllDivergences(divergences.getRecords())
                 .addAllMergedHistories(mergedHistories.getHistories())
+                .addAllFragments(fragments.listFragments())
                 .build();
     }
 
     /** Returns the image without its large parts. */
     public RebuildsImage createSummary() {
-        RebuildsImage.Builder summary = getImage().toBuilder().clearBookedSums().clearMergedHistories();
+        RebuildsImage.Builder summary =
+                getImage().toBuilder().clearBookedSums().clearMergedHistories().clearFragments();
         summary.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
         return summary.build();
     }
@@ -77,7 +81,9 @@ public final class Rebuilds {
         image = restoredImage.toBuilder()
                 .clearDivergences()
                 .clearMergedHistories()
+                .clearFragments()
                 .build();
+        fragments.restoreFragments(restoredImage.getFragmentsList());
         restoredImage.getMergedHistoriesList().forEach(mergedHistories::putHistory);
         divergences.restore(restoredImage.getDivergencesList());
         for (int index = 0; index < image.getRebuildsCount(); index++) {
@@ -86,6 +92,9 @@ public final class Rebuilds {
     }
 
     public CommandResult.Builder rebuildStore(RebuildStore command) {
+        if (command.hasFragment() && settings.isAtLeast(FormatVersion.V3)) {
+            return fragments.addFragment(command.getFragment(), RebuildStore.parser(), this::rebuildStore);
+        }
         Report report = command.getFinalReport();
         RestartPoint restartPoint = command.getRestartPoint();
         Session session = sessions.find(report.getStore());
@@ -128,8 +137,23 @@ public final class Rebuilds {
         if (command.hasUncertainIdentities()) {
             replaceUncertainIdentities(builder, report.getStore(), command.getUncertainIdentities());
         }
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            clearUsedRestartPoints(builder);
+        }
         image = builder.build();
         return Results.ofOk();
+    }
+
+    /** Only a restart point that waits for a store needs its lists, which would otherwise fill every later snapshot. */
+    private void clearUsedRestartPoints(RebuildsImage.Builder builder) {
+        for (int index = 0; index < builder.getRebuildsCount(); index++) {
+            StoreRebuild rebuild = builder.getRebuilds(index);
+            Session session = sessions.get(rebuild.getStore());
+            boolean isUsed = session.isRetired() || rebuild.getRestartPoint().getEpoch() != session.getEpoch();
+            if (isUsed && RestartPoints.countElements(rebuild.getRestartPoint()) > 0) {
+                clearRestartPointLists(builder.getRebuildsBuilder(index));
+            }
+        }
     }
 
     private void replaceUncertainIdentities(RebuildsImage.Builder builder, int store, UncertainIdentities identities) {
@@ -224,6 +248,9 @@ public final class Rebuilds {
     }
 
     public CommandResult.Builder recordGapAdjustments(BookGaps command) {
+        if (command.hasFragment() && settings.isAtLeast(FormatVersion.V3)) {
+            return fragments.addFragment(command.getFragment(), BookGaps.parser(), this::recordGapAdjustments);
+        }
         if (command.getFirstIndex() == image.getBookedCount() && command.getEndIndex() <= image.getRebuildsCount()) {
             image = image.toBuilder()
                     .setBookedCount(command.getEndIndex())
@@ -249,9 +276,6 @@ public final class Rebuilds {
     }
 
     private static void clearRestartPointLists(StoreRebuild.Builder rebuild) {
-        rebuild.getRestartPointBuilder()
-                .clearTills()
-                .clearPendingDeliveryLines()
-                .clearVoidedIdentities();
+        rebuild.setRestartPoint(RestartPoints.getHeader(rebuild.getRestartPoint()));
     }
 }

@@ -1,0 +1,53 @@
+package com.valmere.escrow.protocol;
+
+import com.google.protobuf.MessageLite;
+import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.RestartPointOrBuilder;
+
+/**
+ * Splits a {@link RestartPoint} into a small <em>header</em> and pages of <em>elements</em>: its tills, then its pending
+ * delivery lines, then its voided identities. Merging the pages into the header, in order, restores it.
+ */
+public final class RestartPoints {
+    private RestartPoints() {}
+
+    public static RestartPoint getHeader(RestartPoint restartPoint) {
+        return restartPoint.toBuilder()
+                .clearTills()
+                .clearPendingDeliveryLines()
+                .clearVoidedIdentities()
+                .build();
+    }
+
+    public static int countElements(RestartPointOrBuilder restartPoint) {
+        return restartPoint.getTillsCount()
+                + restartPoint.getPendingDeliveryLinesCount()
+                + restartPoint.getVoidedIdentitiesCount();
+    }
+
+    /** Returns the elements from {@code firstIndex} on, until they reach {@code targetSizeBytes}. */
+    public static RestartPoint getPage(RestartPoint restartPoint, int firstIndex, int targetSizeBytes) {
+        RestartPoint.Builder page = RestartPoint.newBuilder();
+        int elementCount = countElements(restartPoint);
+        int sizeBytes = 0;
+        for (int index = Math.max(0, firstIndex); index < elementCount && sizeBytes < targetSizeBytes; index++) {
+            sizeBytes += copyElement(restartPoint, index, page).getSerializedSize();
+        }
+        return page.build();
+    }
+
+    private static MessageLite copyElement(RestartPoint source, int index, RestartPoint.Builder page) {
+        int lineIndex = index - source.getTillsCount();
+        int voidIndex = lineIndex - source.getPendingDeliveryLinesCount();
+        if (lineIndex < 0) {
+            page.addTills(source.getTills(index));
+            return source.getTills(index);
+        }
+        if (voidIndex < 0) {
+            page.addPendingDeliveryLines(source.getPendingDeliveryLines(lineIndex));
+            return source.getPendingDeliveryLines(lineIndex);
+        }
+        page.addVoidedIdentities(source.getVoidedIdentities(voidIndex));
+        return source.getVoidedIdentities(voidIndex);
+    }
+}

@@ -1,0 +1,74 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.routing.CommandSplitter;
+import com.valmere.escrow.hub.wire.BookGaps;
+import com.valmere.escrow.hub.wire.CommandFragment;
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.replication.RaftSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A command that exceeds one Raft entry takes effect once, with its last fragment. */
+class FragmentedCommandTest {
+    private final ModelChain chain = new ModelChain(1);
+
+    @Test
+    void bookingSurvivesDuplicatesAnAbandonedAttemptAndASnapshot() throws IOException {
+        BookGaps booking = createBooking(1);
+        assertThat(booking.getSerializedSize()).isGreaterThan(RaftSettings.MAX_COMMAND_SIZE_BYTES);
+        List<CommandFragment> fragments = splitCommand(booking);
+        applyFragment(splitCommand(createBooking(2)).getFirst());
+        assertThat(applyFragment(fragments.get(1))).isEqualTo(CommandResult.Status.STATUS_CONFLICT);
+        for (CommandFragment fragment : fragments.subList(0, fragments.size() - 1)) {
+            assertThat(applyFragment(fragment)).isEqualTo(CommandResult.Status.STATUS_OK);
+            assertThat(applyFragment(fragment)).isEqualTo(CommandResult.Status.STATUS_OK);
+        }
+        assertThat(listBookedSums(chain.ledger)).isEmpty();
+        Ledger follower = chain.restoreCopy();
+        chain.followers.add(follower);
+
+        applyFragment(fragments.getLast());
+        applyFragment(fragments.getLast());
+
+        assertThat(List.of(chain.ledger, follower))
+                .allMatch(ledger -> listBookedSums(ledger).equals(booking.getSumsList()));
+    }
+
+    private static BookGaps createBooking(long value) {
+        SumPage.Builder page = SumPage.newBuilder();
+        LongStream.range(0, 1_500_000)
+                .forEach(index -> page.addKeys(Long.MIN_VALUE + index).addValues(value));
+        return BookGaps.newBuilder().addSums(page).build();
+    }
+
+    private static List<CommandFragment> splitCommand(BookGaps booking) {
+        List<CommandFragment> fragments = new ArrayList<>();
+        CommandSplitter.submitCommand(
+                        "hub-1-1",
+                        booking,
+                        () -> CompletableFuture.completedFuture(false),
+                        fragment -> CompletableFuture.completedFuture(fragments.add(fragment)))
+                .join();
+        return fragments;
+    }
+
+    private CommandResult.Status applyFragment(CommandFragment fragment) {
+        return chain.apply(LedgerCommand.newBuilder()
+                        .setBookGaps(BookGaps.newBuilder().setFragment(fragment)))
+                .getStatus();
+    }
+
+    private static List<SumPage> listBookedSums(Ledger ledger) {
+        try (LedgerView view = ledger.captureLedger()) {
+            return view.getRebuilds().getBookedSumsList();
+        }
+    }
+}
