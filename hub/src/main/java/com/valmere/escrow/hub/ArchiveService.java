@@ -65,7 +65,7 @@ final class ArchiveService {
         feedReader = new FeedReader(context.loop(), storage, skus);
         feedEndpoint = new FeedEndpoint(context, ledger, client);
         auditWorker = new AuditWorker(new AuditSession.Resources(context, ledger, ledger, storage, client));
-        auditEndpoint = new AuditEndpoint(context, client, skus);
+        auditEndpoint = new AuditEndpoint(context, ledger, client, skus);
         OperationDeleter deleter = new OperationDeleter(context, storage);
         recovery = new RecoveryService(context, ledger, storage, deleter, replicator.getDownloader(), client, skus);
         discrepancyEndpoint = new DiscrepancyEndpoint(context.shardCount(), ledger, client, skus);

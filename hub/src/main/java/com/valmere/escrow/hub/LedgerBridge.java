@@ -13,6 +13,7 @@ import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The archive's only access to the ledger, which runs on another event loop. Its methods run on the archive's loop. */
@@ -58,6 +59,11 @@ final class LedgerBridge implements LedgerClient, LedgerCapture, HistoryFence {
     @Override
     public CompletableFuture<QueryResult> query(int shard, LedgerQuery query, boolean allowStale) {
         return Futures.callOnLoop(ledgerLoop, archiveLoop, () -> client.query(shard, query, allowStale));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findDivergence(int shard) {
+        return Futures.callOnLoop(ledgerLoop, archiveLoop, () -> client.findDivergence(shard));
     }
 
     @Override

@@ -62,6 +62,11 @@ public interface Replica<R> {
      */
     int getGroupFormatVersion();
 
+    /** Returns whether a member was last heard to support only version 1. */
+    default boolean hasMemberOfVersion1() {
+        return false;
+    }
+
     /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */
     void addLeadershipListener(Runnable listener);
 

@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.audit;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.http.QueryParameters;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.CompareOptions;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -39,11 +40,13 @@ public final class AuditEndpoint {
     private record CheckpointResult(boolean isRunning, long prunedOperationCount) {}
 
     private final NodeContext context;
+    private final LedgerClient ledger;
     private final HistoryClient client;
     private final SkuCache skus;
     private final Map<String, CompletableFuture<HttpResponse>> resultById = new HashMap<>();
 
-    public AuditEndpoint(NodeContext context, HistoryClient client, SkuCache skus) {
+    public AuditEndpoint(NodeContext context, LedgerClient ledger, HistoryClient client, SkuCache skus) {
+        this.ledger = ledger;
         this.context = context;
         this.client = client;
         this.skus = skus;
@@ -97,7 +100,15 @@ public final class AuditEndpoint {
         }
     }
 
+    /** A replica that has dropped reports agrees with the history up to its own positions. */
     private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
+        return ledger.requireEqualReplicas(context.shardCount())
+                .thenCompose(_ -> auditEachHub(delayMs, options))
+                .exceptionally(
+                        failure -> List.of(HubAudit.ofError(context.id().replica(), Futures.describeFailure(failure))));
+    }
+
+    private CompletableFuture<List<HubAudit>> auditEachHub(int delayMs, CompareOptions options) {
         return Futures.awaitAll(IntStream.rangeClosed(1, NodeId.REPLICA_COUNT)
                         .mapToObj(hub -> new AuditCoordinator(context, client, skus, hub).auditHub(delayMs, options)))
                 .thenCompose(hubs -> hubs.stream().allMatch(hub -> hub.error() == null)

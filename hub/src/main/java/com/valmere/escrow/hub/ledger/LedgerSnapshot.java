@@ -41,12 +41,25 @@ final class LedgerSnapshot implements Snapshot {
         shard.restoreFrom(image);
     }
 
+    /** Fills {@code target}, which must be new, as if it restored a snapshot of {@code source}, which has version 1. */
+    static void copyVersion1(Shard source, Shard target) {
+        target.table.copyVersion1From(source.table);
+        target.restoreFrom(Version1Image.convertImage(source.toImage()));
+    }
+
     @Override
     public void writeTo(OutputStream output) throws IOException {
         DataOutputStream data = new DataOutputStream(output);
-        data.writeInt(Math.max(FormatVersion.V2, image.getFormatVersion()));
-        frozenTable.writeTo(data);
-        image.writeDelimitedTo(data);
+        if (image.getFormatVersion() == FormatVersion.V1) {
+            // A node of release 0.1.0 may fetch it.
+            data.writeInt(FormatVersion.V1);
+            frozenTable.writeVersion1To(data);
+            Version1Image.convertImage(image).writeDelimitedTo(data);
+        } else {
+            data.writeInt(Math.max(FormatVersion.V2, image.getFormatVersion()));
+            frozenTable.writeTo(data);
+            image.writeDelimitedTo(data);
+        }
     }
 
     @Override

@@ -26,10 +26,14 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Runs the steps of rebuilds and salvages for the stores that this node archives. Confined to the event loop. */
 public final class RecoveryService {
     private record Step(HistoryRequest request, CompletableFuture<RenderedResponse> response) {}
+
+    /** A repair cannot finish on diverged replicas, so it must not stop a store. */
+    private final Supplier<CompletableFuture<Void>> replicaCheck;
 
     private final ArchiveStorage storage;
     private final Downloader downloader;
@@ -51,6 +55,7 @@ public final class RecoveryService {
             HistoryClient client,
             SkuCache skus) {
 
+        this.replicaCheck = () -> ledger.requireEqualReplicas(context.shardCount());
         this.storage = storage;
         this.downloader = downloader;
         this.sessions = new StoreSessions(ledger, context.shardCount());
@@ -101,14 +106,20 @@ public final class RecoveryService {
                 .setTarget(request.getRebuildTarget())
                 .addAllSalvagedLogIds(request.getSalvagedLogIdsList())
                 .build();
-        return runStep(request.getRebuildStore(), request, store -> rebuilder.rebuildStore(store, restartPoint));
+        return runStep(
+                request.getRebuildStore(),
+                request,
+                store -> replicaCheck.get().thenCompose(_ -> rebuilder.rebuildStore(store, restartPoint)));
     }
 
     public CompletableFuture<RenderedResponse> checkSalvage(HistoryRequest request) {
         return runStep(
                 request.getCheckSalvage(),
                 request,
-                store -> rebuilder.checkRebuild(store).thenApply(_ -> Map.of("store", store)));
+                store -> replicaCheck
+                        .get()
+                        .thenCompose(_ -> rebuilder.checkRebuild(store))
+                        .thenApply(_ -> Map.of("store", store)));
     }
 
     public CompletableFuture<RenderedResponse> salvagePage(HistoryRequest request) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only way into this node's Raft log. Small commands enter at once. Bulk commands enter only a bounded amount at a
@@ -48,6 +49,7 @@ public final class CommandSubmitter {
     private int inFlightDeferrableCost;
     private boolean isNotificationScheduled;
     private long applyStartTimeMs;
+    private boolean isRestorePending;
 
     public CommandSubmitter(NodeContext context, Replica<CommandResult> replica, Ledger ledger) {
         this.ledger = ledger;
@@ -141,6 +143,10 @@ public final class CommandSubmitter {
             LedgerCommand command,
             BulkQueue.DurationListener listener,
             Function<ByteString, CompletableFuture<CommandResult>> log) {
+        String refusal = findVersionRefusal(command);
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(new UnavailableException(refusal));
+        }
         long startMs = loop.getMonotonicTimeMs();
         // Concatenated messages decode as one, which adds these fields without copying the command.
         LedgerCommand suffix = LedgerCommand.newBuilder()
@@ -154,6 +160,25 @@ public final class CommandSubmitter {
             scheduleNotification();
             return result;
         });
+    }
+
+    /**
+     * A restore must be the shard's first command. If the backup has version 1, all others therefore wait until the leader has
+     * heard the release of each node. With a node of release 0.1.0, they proceed as on that release.
+     */
+    private @Nullable String findVersionRefusal(LedgerCommand command) {
+        boolean isSupported = RequestVersions.getMinVersion(command) <= getFormatVersion();
+        if (command.hasRecordRestore()) {
+            isRestorePending = !isSupported;
+        }
+        if (!isSupported) {
+            return "the request is not supported at the shard's format version " + getFormatVersion()
+                    + "; repeat it when all three hubs run this release";
+        }
+        isRestorePending &= ledger.getFormatVersion() == FormatVersion.V1;
+        return isRestorePending && !replica.hasMemberOfVersion1()
+                ? "the shard was restored from a backup of format version 1, and waits for its node at each hub"
+                : null;
     }
 
     private void scheduleNotification() {

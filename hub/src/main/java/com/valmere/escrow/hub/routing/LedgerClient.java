@@ -4,7 +4,12 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.Futures;
+import com.valmere.escrow.runtime.http.Problem;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Reaches any ledger shard from any hub node. Confined to the node's event loop, where its futures complete too.
@@ -20,4 +25,19 @@ public interface LedgerClient {
      * replica of the shard holds.
      */
     CompletableFuture<QueryResult> query(int shard, LedgerQuery query, boolean allowStale);
+
+    /** Returns how the replicas of {@code shard} that answer differ, if they do. */
+    CompletableFuture<Optional<String>> findDivergence(int shard);
+
+    /** Fails with 409 if the replicas of a shard have diverged. */
+    default CompletableFuture<Void> requireEqualReplicas(int shardCount) {
+        return Futures.awaitAll(IntStream.rangeClosed(1, shardCount).mapToObj(this::findDivergence))
+                .thenAccept(divergences -> {
+                    String detail =
+                            divergences.stream().flatMap(Optional::stream).collect(Collectors.joining(". "));
+                    if (!detail.isEmpty()) {
+                        throw new Problem(409, "replicas_diverged", detail);
+                    }
+                });
+    }
 }

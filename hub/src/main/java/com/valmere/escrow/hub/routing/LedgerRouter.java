@@ -15,6 +15,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -67,6 +68,11 @@ public final class LedgerRouter implements LedgerClient {
                 .thenApply(LedgerResponse::getQueryResult);
     }
 
+    @Override
+    public CompletableFuture<Optional<String>> findDivergence(int shard) {
+        return new ReplicaComparison(shard, (node, request) -> call(node, request, READ_TIMEOUT_MS)).findDivergence();
+    }
+
     /** Returns what the leader of {@code shard} has heard from each store. */
     public CompletableFuture<LinkList> listLinks(int shard) {
         LedgerRequest request = LedgerRequest.newBuilder()
@@ -116,7 +122,9 @@ public final class LedgerRouter implements LedgerClient {
     }
 
     private CompletableFuture<LedgerResponse> call(NodeId server, LedgerRequest request, long timeoutMs) {
-        return server.equals(context.id()) ? localServer.handleRequest(request) : rpc.call(server, request, timeoutMs);
+        return server.equals(context.id())
+                ? localServer.handleRequest(request)
+                : rpc.call(server, RequestVersions.wrapIfVersioned(request), timeoutMs);
     }
 
     private long getRetryDeadlineMs() {

@@ -49,7 +49,8 @@ public final class LedgerServer {
     }
 
     CompletableFuture<LedgerResponse> handleRequest(LedgerRequest request) {
-        if (!request.hasStaleQuery() && (!replica.isLeader() || !handover.isDone())) {
+        boolean needsLeader = !request.hasStaleQuery() && !request.hasVersionedRequest() && !request.hasGetTotals();
+        if (needsLeader && (!replica.isLeader() || !handover.isDone())) {
             return CompletableFuture.completedFuture(NOT_LEADER);
         }
         return switch (request.getKindCase()) {
@@ -65,7 +66,9 @@ public final class LedgerServer {
                                 .thenApply(this::runQuery)
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
             case LIST_LINKS -> replica.awaitReadBarrier().thenApply(_ -> listLinks());
-            case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
+            case VERSIONED_REQUEST -> handleRequest(request.getVersionedRequest());
+            case GET_TOTALS, KIND_NOT_SET ->
+                CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
         };
     }
 

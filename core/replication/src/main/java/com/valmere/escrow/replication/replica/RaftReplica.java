@@ -20,6 +20,7 @@ import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -155,6 +156,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public boolean hasMemberOfVersion1() {
+        return Arrays.stream(maxFormatVersions).anyMatch(version -> version == 1);
+    }
+
+    @Override
     public int getMaxFormatVersion() {
         return maxFormatVersions[context.id().replica() - 1];
     }
@@ -252,7 +258,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {
         RaftEnvelope envelope = RaftEnvelope.parseFrom(payload);
-        maxFormatVersions[sender.replica() - 1] = envelope.getMaxFormatVersion();
+        maxFormatVersions[sender.replica() - 1] = Math.max(1, envelope.getMaxFormatVersion());
         switch (consensus == null ? ForkDetector.Result.NO_FORK : forkDetector.checkEnvelope(envelope, mayCampaign())) {
             case NO_FORK -> handleEnvelope(sender, envelope);
             case PEER_BRANCH_WINS -> handleFork(sender);

@@ -27,7 +27,7 @@ record Cells(PagedRows rows) {
     private static final long DEMAND_MASK = 0xFFFF_FFFFL;
 
     /** The first rows are the heads of the free lists, one per capacity. */
-    private static final int SIZE_CLASS_COUNT = 18;
+    static final int SIZE_CLASS_COUNT = 18;
 
     private static final int MAX_FULL_CAPACITY = 4;
 
@@ -85,7 +85,12 @@ record Cells(PagedRows rows) {
 
     /** Returns the handle of a new table with the capacity and the count of {@code table}, whose cells the caller fills. */
     long allocateTableLike(long table) {
-        return (long) allocateCells(getSizeClass(table)) << 32 | Integer.toUnsignedLong((int) table);
+        return moveTable(table, allocateCells(getSizeClass(table)));
+    }
+
+    /** Returns the handle of a table like {@code table} that starts at {@code firstCell}. */
+    static long moveTable(long table, int firstCell) {
+        return (long) firstCell << 32 | Integer.toUnsignedLong((int) table);
     }
 
     static int getCell(long table, int slot) {

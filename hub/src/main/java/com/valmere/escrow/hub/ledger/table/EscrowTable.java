@@ -157,6 +157,15 @@ public final class EscrowTable {
         Version1Table.readInto(this, input);
     }
 
+    public void writeVersion1To(DataOutput output) throws IOException {
+        Version1Table.write(this, output);
+    }
+
+    /** Fills this table, which must be empty, with what a snapshot of version 1 has of {@code source}. */
+    public void copyVersion1From(EscrowTable source) {
+        Version1Table.copy(source, this);
+    }
+
     private List<PagedRows> getMemories() {
         return List.of(itemRows, balanceRows, balanceCells.rows(), itemCells.rows());
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -137,6 +138,11 @@ final class ArchiveCluster implements LedgerClient {
     @Override
     public CompletableFuture<CommandResult> submit(int shard, LedgerCommand command) {
         throw new AssertionError("the archive submits no command");
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findDivergence(int shard) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     @Override
