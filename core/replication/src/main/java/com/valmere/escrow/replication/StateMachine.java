@@ -36,6 +36,11 @@ public interface StateMachine<R> {
      */
     void restoreSnapshot(InputStream input) throws IOException;
 
+    /** Returns the check of the files that a snapshot names. A state machine that has files must override it. */
+    default StateFileVerifier getFileVerifier() {
+        return (_, _, _, _) -> {};
+    }
+
     /** Starts from the empty state, and discards any files in {@link Replica#STATE_DIRECTORY}. */
     void reset() throws IOException;
 

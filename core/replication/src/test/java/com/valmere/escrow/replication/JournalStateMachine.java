@@ -25,6 +25,7 @@ final class JournalStateMachine implements StateMachine<Integer> {
 
     final List<Long> ids = new ArrayList<>();
     boolean isBusy;
+    boolean verifiesFile;
     int snapshotCount;
     private final Disk directory;
     private final int maxFormatVersion;
@@ -112,6 +113,24 @@ final class JournalStateMachine implements StateMachine<Integer> {
         for (int count = data.readInt(); count > 0; count--) {
             addId(data.readLong());
         }
+    }
+
+    /** A command repeats its id, so a word that equals neither neighbor is damaged. */
+    @Override
+    public StateFileVerifier getFileVerifier() {
+        return (name, source, startOffset, endOffset) -> {
+            if (!verifiesFile) {
+                return;
+            }
+            ByteBuffer bytes = ByteBuffer.allocate((int) (endOffset - startOffset));
+            source.read(startOffset, bytes);
+            for (int offset = Long.BYTES; offset + Long.BYTES < bytes.limit(); offset += Long.BYTES) {
+                long word = bytes.getLong(offset);
+                if (word != bytes.getLong(offset - Long.BYTES) && word != bytes.getLong(offset + Long.BYTES)) {
+                    throw new CorruptStateException(name + " is corrupt at offset " + (startOffset + offset));
+                }
+            }
+        };
     }
 
     @Override

@@ -153,6 +153,71 @@ class SnapshotTest {
     }
 
     @Test
+    void repairsABitThatFlippedBeforeTheSnapshotWasWritten() throws IOException {
+        leader.stateMachine.verifiesFile = true;
+        commitSlowly(3, TestGroup.COMMAND_SIZE_BYTES);
+        leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+
+        while (leader.stateMachine.snapshotCount == 0) {
+            commitSlowly(1, TestGroup.COMMAND_SIZE_BYTES);
+        }
+        group.simulator.runFor(1_000);
+
+        group.awaitConvergence();
+    }
+
+    /** The leader behaves like an earlier release, whose manifest has the checksum of the damaged block. */
+    @Test
+    void fetchesTheOtherPeersSnapshotIfTheLeadersHidesDamage() throws IOException {
+        commitSlowly(3, TestGroup.COMMAND_SIZE_BYTES);
+        leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+        follower.host.crash();
+        group.simulator.runFor(5_000);
+        commitSlowly(4 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+
+        follower.start();
+        follower.stateMachine.verifiesFile = true;
+        group.simulator.runUntil(follower::isReady);
+
+        assertThat(follower.stateMachine.readFile())
+                .isEqualTo(group.getOthers(leader).getLast().stateMachine.readFile())
+                .isNotEqualTo(leader.stateMachine.readFile());
+    }
+
+    @Test
+    void doesNotCopyAFileThatTheNodeHasInFull() throws IOException {
+        commitSlowly(3 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+        follower.host.crash();
+        follower.getDisk().flipBit(follower.findFile("snapshot", ".zst"), 100);
+        String identity = follower.getDisk().getFileIdentity(JournalStateMachine.FILE_PATH);
+
+        follower.start();
+        group.awaitConvergence();
+
+        assertThat(transferredBytes).isPositive();
+        assertThat(follower.getDisk().getFileIdentity(JournalStateMachine.FILE_PATH))
+                .isEqualTo(identity);
+    }
+
+    @Test
+    void finishesATransferWhoseBlocksEachTakeLongerThanTheInitialTimeout() {
+        commitSlowly(3 * SNAPSHOT_INTERVAL, LARGE_COMMAND_BYTES / 2);
+        commitSlowly(2 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
+        follower.host.crash();
+        follower.host.wipeDisk();
+        LinkConditions slowLink = LinkConditions.LOCAL.withBytesPerSecond(20_000);
+        group.simulator
+                .getNetwork()
+                .setConditions((_, recipient) -> recipient.equals(follower.getId()) ? slowLink : LinkConditions.LOCAL);
+
+        follower.start();
+        group.simulator.runFor(300_000);
+
+        assertThat(follower.isReady()).isTrue();
+        group.awaitConvergence();
+    }
+
+    @Test
     void replacesTheStateThatAStateMachineReportsAsCorrupt() throws IOException {
         group.commitCommands(3);
         leader.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);

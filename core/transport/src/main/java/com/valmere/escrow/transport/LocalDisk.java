@@ -7,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -66,7 +67,18 @@ public final class LocalDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        return new LocalFile(directory.resolve(name));
+        Path path = directory.resolve(name);
+        try {
+            return new LocalFile(path);
+        } catch (FileSystemException e) {
+            // The JDK has no exception type for EIO. These checks exclude permissions and a read-only file system, and
+            // opening the directory fails if the process has no free file descriptor.
+            if (!Files.isRegularFile(path) || !Files.isReadable(path) || !Files.isWritable(path)) {
+                throw e;
+            }
+            FileChannel.open(directory).close();
+            return reopenFile(path);
+        }
     }
 
     @Override
@@ -123,6 +135,16 @@ public final class LocalDisk implements Disk {
         return getFileIdentity(name) + "@" + Files.getLastModifiedTime(directory.resolve(name));
     }
 
+    /** The first attempt may have failed for lack of a descriptor that has become free since. */
+    private DiskFile reopenFile(Path path) throws IOException {
+        try {
+            return new LocalFile(path);
+        } catch (FileSystemException e) {
+            FileChannel.open(directory).close();
+            return new UnopenableFile(path, e);
+        }
+    }
+
     /** Where the file system records no birth time, the JDK returns the modification time in its place. */
     private boolean recordsBirthTimes() throws IOException {
         Path probe = Files.createTempFile(directory, "probe", ".tmp");
@@ -132,6 +154,37 @@ public final class LocalDisk implements Disk {
         } finally {
             Files.delete(probe);
         }
+    }
+
+    /** A file that the device fails to open. Callers handle it like one whose sectors are all unreadable. */
+    private record UnopenableFile(Path path, IOException cause) implements DiskFile {
+        @Override
+        public long getSize() throws IOException {
+            return Files.size(path);
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer destination) throws IOException {
+            throw new UnreadableDataException(path.toString(), offset, cause);
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            throw new UnreadableDataException(path.toString(), offset, cause);
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            throw new UnreadableDataException(path.toString(), size, cause);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            throw new UnreadableDataException(path.toString(), 0, cause);
+        }
+
+        @Override
+        public void close() {}
     }
 
     private final class LocalFile implements DiskFile {

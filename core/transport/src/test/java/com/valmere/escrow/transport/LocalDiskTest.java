@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
+import com.valmere.escrow.runtime.UnreadableDataException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,6 +45,19 @@ class LocalDiskTest {
 
         assertThat(observations).containsExactly(true, false);
         assertThat(disk.hasSyncOlderThan(Duration.ZERO)).isFalse();
+    }
+
+    /** Linux refuses to open a running program for writing, with an error that the JDK reports like EIO. */
+    @Test
+    void treatsAFileThatCannotBeOpenedAsUnreadable() throws IOException {
+        Path program = Files.copy(Path.of("/bin/sh"), root.resolve("sh"), StandardCopyOption.COPY_ATTRIBUTES);
+        Process process = new ProcessBuilder(program.toString()).start();
+        try (DiskFile file = LocalDisk.open(root).openFile("sh")) {
+            assertThat(file.getSize()).isEqualTo(Files.size(program));
+            assertThatThrownBy(() -> file.read(0, ByteBuffer.allocate(1))).isInstanceOf(UnreadableDataException.class);
+        } finally {
+            process.destroyForcibly();
+        }
     }
 
     @Test

@@ -22,6 +22,7 @@ import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.io.IOException;
@@ -232,6 +233,11 @@ public final class Ledger implements StateMachine<CommandResult> {
         Shard restored = new Shard(shardNumber, shardCount, recordFile);
         LedgerSnapshot.restore(restored, input);
         replaceShard(restored);
+    }
+
+    @Override
+    public StateFileVerifier getFileVerifier() {
+        return recordFile;
     }
 
     @Override

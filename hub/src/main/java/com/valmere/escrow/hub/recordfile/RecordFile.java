@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.RecordFileImage;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Snapshot.FilePrefix;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.UnreadableDataException;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is replicated state: its bytes depend only on the sequence of puts. It is never synced here, because the
  * replica syncs it with each snapshot, and the Raft log rebuilds the rest. Confined to the event loop.
  */
-public final class RecordFile {
+public final class RecordFile implements StateFileVerifier {
     public static final String FILE_NAME = "records-v1";
 
     /** 6 MB of memory when all are used. A lookup of an absent key reads one header per this many entries. */
@@ -38,6 +39,17 @@ public final class RecordFile {
     /** Precedes an entry's key and value, and is followed by its own CRC-32C. */
     private record Header(long previousOffset, int keyChecksum, int keySize, int valueSize, int valueChecksum) {
         static final int SIZE_BYTES = Long.BYTES + 5 * Integer.BYTES;
+
+        /** Consumes {@link #SIZE_BYTES} of {@code bytes}, and returns null if they fail their checksum. */
+        static @Nullable Header parseHeader(ByteBuffer bytes) {
+            int checksum = computeChecksum(bytes.slice(bytes.position(), SIZE_BYTES - Integer.BYTES));
+            Header header = new Header(bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.getInt());
+            return bytes.getInt() == checksum ? header : null;
+        }
+
+        int getEntrySizeBytes() {
+            return SIZE_BYTES + keySize + valueSize;
+        }
     }
 
     private final Disk directory;
@@ -121,14 +133,50 @@ public final class RecordFile {
         }
     }
 
+    /** Thread-safe. */
+    @Override
+    public void verifyFile(String name, DiskFile source, long startOffset, long endOffset) throws IOException {
+        ByteBuffer window = ByteBuffer.allocate(0);
+        for (long offset = startOffset; offset < endOffset; ) {
+            window = fillWindow(source, window, offset, endOffset, Header.SIZE_BYTES);
+            Header header = Header.parseHeader(window.duplicate());
+            if (header == null) {
+                throw describeCorruption(offset);
+            }
+            window = fillWindow(source, window, offset, endOffset, header.getEntrySizeBytes());
+            int keyStart = window.position() + Header.SIZE_BYTES;
+            if (computeChecksum(window.slice(keyStart, header.keySize())) != header.keyChecksum()
+                    || computeChecksum(window.slice(keyStart + header.keySize(), header.valueSize()))
+                            != header.valueChecksum()) {
+                throw describeCorruption(offset);
+            }
+            window.position(window.position() + header.getEntrySizeBytes());
+            offset += header.getEntrySizeBytes();
+        }
+    }
+
+    /** Returns {@code window}, whose position is the file's {@code offset}, or a new one that has {@code requiredBytes}. */
+    private static ByteBuffer fillWindow(
+            DiskFile source, ByteBuffer window, long offset, long endOffset, int requiredBytes) throws IOException {
+        if (window.remaining() >= requiredBytes) {
+            return window;
+        }
+        if (requiredBytes > endOffset - offset) {
+            throw describeCorruption(offset);
+        }
+        ByteBuffer filled =
+                ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, Math.max(requiredBytes, BUFFER_SIZE_BYTES)));
+        source.read(offset, filled);
+        return filled.flip();
+    }
+
     private long getHeadOffset(int keyChecksum) {
         return headOffsetByBucket.getOrDefault(Math.floorMod(keyChecksum, BUCKET_COUNT), NO_OFFSET);
     }
 
     private Header readHeader(long offset) {
-        ByteBuffer bytes = readBytes(offset, Header.SIZE_BYTES);
-        Header header = new Header(bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.getInt());
-        if (computeChecksum(bytes.duplicate().flip()) != bytes.getInt()) {
+        Header header = Header.parseHeader(readBytes(offset, Header.SIZE_BYTES));
+        if (header == null) {
             throw reportCorruption(offset);
         }
         return header;
@@ -179,8 +227,12 @@ public final class RecordFile {
     }
 
     private CorruptStateException reportCorruption(long offset) {
-        CorruptStateException corruption = new CorruptStateException(FILE_NAME + " is corrupt at offset " + offset);
+        CorruptStateException corruption = describeCorruption(offset);
         corruptionListener.accept(corruption);
         return corruption;
+    }
+
+    private static CorruptStateException describeCorruption(long offset) {
+        return new CorruptStateException(FILE_NAME + " is corrupt at offset " + offset);
     }
 }

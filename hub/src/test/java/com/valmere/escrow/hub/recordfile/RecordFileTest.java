@@ -4,8 +4,10 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.wire.RecordFileImage;
 import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +20,25 @@ class RecordFileTest {
     private final SimulatedDisk disk = new SimulatedDisk(0);
     private final List<CorruptStateException> corruptions = new ArrayList<>();
     private final RecordFile file = new RecordFile(disk, corruptions::add);
+
+    @Test
+    void verifierFindsAFlippedBitInEveryEntry() throws IOException {
+        file.put(ByteString.copyFromUtf8("first"), ByteString.copyFrom(new byte[100_000]));
+        long startOffset = file.captureImage().getSizeBytes();
+        file.put(ByteString.copyFromUtf8("second"), ByteString.copyFromUtf8("value"));
+        file.put(ByteString.copyFromUtf8("third"), ByteString.EMPTY);
+        long endOffset = file.captureImage().getSizeBytes();
+
+        try (DiskFile source = disk.openFile(RecordFile.FILE_NAME)) {
+            for (long offset = startOffset; offset < endOffset; offset++) {
+                file.verifyFile(RecordFile.FILE_NAME, source, 0, endOffset);
+                disk.flipBit(RecordFile.FILE_NAME, offset * Byte.SIZE);
+                assertThatThrownBy(() -> file.verifyFile(RecordFile.FILE_NAME, source, startOffset, endOffset))
+                        .isInstanceOf(CorruptStateException.class);
+                disk.flipBit(RecordFile.FILE_NAME, offset * Byte.SIZE);
+            }
+        }
+    }
 
     @Test
     void findsTheNewestValueOfKeysThatShareBuckets() {

@@ -34,12 +34,7 @@ final class SegmentIndex {
             int firstSlot = hashKey(stream, sequence) & (slotCount - 1);
             for (int slot = firstSlot; ; slot = (slot + 1) & (slotCount - 1)) {
                 if (slot == firstSlot || slot % PAGE_SLOT_COUNT == 0) {
-                    int pageOffset = getFileSize(slot);
-                    LogFiles.readBytes(file, pageOffset, page.clear());
-                    int checksum = computeChecksum(page.array(), 0, PAGE_DATA_SIZE_BYTES);
-                    if (page.getInt(PAGE_DATA_SIZE_BYTES) != checksum) {
-                        throw LogFiles.describeCorruption(name, pageOffset);
-                    }
+                    readPage(file, name, getFileSize(slot), page);
                 }
                 int slotOffset = slot % PAGE_SLOT_COUNT * 2 * Long.BYTES;
                 long value = page.getLong(slotOffset + Long.BYTES);
@@ -47,6 +42,13 @@ final class SegmentIndex {
                     return (int) value;
                 }
             }
+        }
+    }
+
+    static void verifyPages(DiskFile file, String name, int startOffset, int endOffset) throws IOException {
+        ByteBuffer page = ByteBuffer.allocate(PAGE_SIZE_BYTES);
+        for (int pageOffset = startOffset; pageOffset < endOffset; pageOffset += PAGE_SIZE_BYTES) {
+            readPage(file, name, pageOffset, page);
         }
     }
 
@@ -104,6 +106,13 @@ final class SegmentIndex {
             if (value != ABSENT) {
                 putOffset((int) (value >>> Integer.SIZE), oldSlots[i], (int) value);
             }
+        }
+    }
+
+    private static void readPage(DiskFile file, String name, int pageOffset, ByteBuffer page) throws IOException {
+        LogFiles.readBytes(file, pageOffset, page.clear());
+        if (page.getInt(PAGE_DATA_SIZE_BYTES) != computeChecksum(page.slice(0, PAGE_DATA_SIZE_BYTES))) {
+            throw LogFiles.describeCorruption(name, pageOffset);
         }
     }
 

@@ -41,6 +41,14 @@ final class SegmentReader implements Closeable {
         return new SegmentReader(file, startPosition, offset, endOffset, SINGLE_READ_SIZE_BYTES).readRecord();
     }
 
+    /** Leaves {@code file} open. */
+    static void verifyRecords(DiskFile file, long startPosition, int offset, int endOffset) throws IOException {
+        SegmentReader reader = new SegmentReader(file, startPosition, offset, endOffset, SCAN_READ_SIZE_BYTES);
+        while (reader.hasRecord()) {
+            reader.skipRecord();
+        }
+    }
+
     boolean hasRecord() {
         return offset < endOffset;
     }

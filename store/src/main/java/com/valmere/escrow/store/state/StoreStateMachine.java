@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.store.log.LogFiles;
 import com.valmere.escrow.store.wire.ModeChange;
@@ -142,6 +143,11 @@ public final class StoreStateMachine implements StateMachine<Result> {
         discardState();
         state = StoreState.readFrom(input, shardCount, files);
         restartListener.run();
+    }
+
+    @Override
+    public StateFileVerifier getFileVerifier() {
+        return files;
     }
 
     @Override

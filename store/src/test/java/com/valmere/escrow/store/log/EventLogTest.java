@@ -12,6 +12,7 @@ import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
 import com.valmere.escrow.store.wire.Outcome;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -152,6 +153,59 @@ class EventLogTest {
                     })
                     .isInstanceOf(CorruptStateException.class);
         }
+    }
+
+    @Test
+    void theVerifierFindsAFlippedBitInEveryByte() throws IOException {
+        EventLog log = openLog(disk, 40, LogSnapshot.getDefaultInstance());
+        appendSales(log, 1, 60, 0);
+        LogFiles files = new LogFiles(disk, LogSettings.DEFAULT, _ -> {});
+        for (FilePrefix prefix : EventLog.listFiles(log.captureSnapshot().get())) {
+            try (DiskFile file = disk.openFile(prefix.name())) {
+                for (long offset = 0; offset < prefix.sizeBytes(); offset++) {
+                    files.verifyFile(prefix.name(), file, 0, prefix.sizeBytes());
+                    disk.flipBit(prefix.name(), offset * Byte.SIZE);
+                    assertThatThrownBy(() -> files.verifyFile(prefix.name(), file, 0, prefix.sizeBytes()))
+                            .isInstanceOf(CorruptStateException.class);
+                    disk.flipBit(prefix.name(), offset * Byte.SIZE);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTruncatedOrDeletedFileIsReportedAsCorruption(boolean isDeleted) throws IOException {
+        List<CorruptStateException> corruptions = new ArrayList<>();
+        EventLog log = new EventLog(
+                new LogFiles(disk, new LogSettings(40, RETENTION_MS), corruptions::add),
+                LogSnapshot.getDefaultInstance());
+        appendSales(log, 1, 60, 0);
+        for (String name : List.of(LogFiles.getLogName(0), LogFiles.getIndexName(0))) {
+            try (DiskFile file = disk.openFile(name)) {
+                file.truncate(100);
+            }
+            if (isDeleted) {
+                disk.delete(name);
+            }
+        }
+
+        assertThatThrownBy(() -> scanLog(log, 0, 60)).isInstanceOf(CorruptStateException.class);
+        assertThatThrownBy(() -> log.findOutcome(new Identity("7", 1))).isInstanceOf(CorruptStateException.class);
+        assertThat(corruptions).hasSize(1);
+    }
+
+    @Test
+    void aFileThatExpiresUnderAReaderIsNoCorruption() throws IOException {
+        EventLog log = openLog(disk, 40, LogSnapshot.getDefaultInstance());
+        appendSales(log, 1, 60, 0);
+        LogReader reader = log.createReader();
+
+        log.expireSegments(RETENTION_MS, 60);
+        log.captureSnapshot();
+        log.deleteOmittedFiles();
+
+        assertThatThrownBy(() -> reader.readRecord(1)).isInstanceOf(FileNotFoundException.class);
     }
 
     @Test

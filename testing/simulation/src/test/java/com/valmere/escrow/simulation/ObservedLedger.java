@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.simulation.model.LedgerStep;
 import java.io.IOException;
@@ -50,6 +51,11 @@ final class ObservedLedger<R> implements StateMachine<R> {
         lastIndex = 0;
         feedCursor = 0;
         ledger.restoreSnapshot(input);
+    }
+
+    @Override
+    public StateFileVerifier getFileVerifier() {
+        return ledger.getFileVerifier();
     }
 
     @Override

@@ -9,7 +9,7 @@ import com.valmere.escrow.replication.io.Failures;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.log.TruncatedEntries;
-import com.valmere.escrow.replication.snapshot.SnapshotDownload;
+import com.valmere.escrow.replication.snapshot.SnapshotFetcher;
 import com.valmere.escrow.replication.snapshot.SnapshotServer;
 import com.valmere.escrow.replication.snapshot.SnapshotStore;
 import com.valmere.escrow.replication.snapshot.SnapshotWriter;
@@ -59,12 +59,13 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     private final SnapshotStore store;
     private final SnapshotWriter writer;
     private final LogCompactor compactor;
-    private final Rpc<SnapshotRequest, SnapshotResponse> rpc;
+    private final SnapshotFetcher fetcher;
     private final SnapshotServer server;
     private long appliedIndex;
     private boolean isSuspended;
     private boolean isUsable;
     private boolean isCorrupt;
+    private boolean isQuarantined;
     private boolean isDownloading;
     private boolean mayHaveDownloadFiles = true;
     private int restoreCount;
@@ -87,7 +88,9 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         store = new SnapshotStore(context.disk());
         writer = new SnapshotWriter(context, store, stateMachine);
         compactor = new LogCompactor(context, settings, log);
-        rpc = new Rpc<>(context, Channel.SNAPSHOT, SnapshotRequest.parser(), SnapshotResponse.parser());
+        Rpc<SnapshotRequest, SnapshotResponse> rpc =
+                new Rpc<>(context, Channel.SNAPSHOT, SnapshotRequest.parser(), SnapshotResponse.parser());
+        fetcher = new SnapshotFetcher(context, rpc, store, stateMachine.getFileVerifier());
         server = new SnapshotServer(context.loop(), store, this);
         rpc.serve(server::handleRequest);
     }
@@ -160,24 +163,24 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         }
     }
 
-    /** Fetches and installs a snapshot from {@code source}, unless a download is already running. */
-    void fetchSnapshot(NodeId source, long minIndex) {
+    /** Fetches and installs a snapshot from a peer, unless a download is already running. */
+    void fetchSnapshot(NodeId preferredSource, long minIndex) {
         if (isDownloading) {
             return;
         }
         isDownloading = true;
         mayHaveDownloadFiles = true;
-        SnapshotDownload.downloadSnapshot(context.loop(), rpc, store, source, minIndex, this::abandonDownload)
-                .whenComplete((manifest, failure) -> {
-                    if (failure == null) {
-                        IoTask.runOrHalt(context.loop(), () -> finishDownload(source, manifest));
-                    } else if (Failures.findCause(failure, UnavailableException.class) == null) {
-                        context.loop().halt("cannot store a downloaded snapshot", failure);
-                    } else {
-                        LOGGER.debug("{} got no snapshot from {}: {}", context.id(), source, failure.getMessage());
-                        context.loop().schedule(settings.heartbeatIntervalMs(), () -> endDownload(null));
-                    }
-                });
+        NodeId source = fetcher.selectPeer(preferredSource);
+        fetcher.fetchSnapshot(source, minIndex, this::abandonDownload).whenComplete((manifest, failure) -> {
+            if (failure == null) {
+                IoTask.runOrHalt(context.loop(), () -> finishDownload(source, manifest));
+            } else if (Failures.findCause(failure, UnavailableException.class) == null) {
+                context.loop().halt("cannot store a downloaded snapshot", failure);
+            } else {
+                LOGGER.debug("{} got no snapshot from {}: {}", context.id(), source, failure.getMessage());
+                context.loop().schedule(settings.heartbeatIntervalMs(), () -> endDownload(null));
+            }
+        });
     }
 
     /** Call it while the node is current, and therefore needs no snapshot. */
@@ -292,14 +295,15 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         LOGGER.error("{} replaces its damaged state with a peer's: {}", context.id(), cause.getMessage());
         isCorrupt = true;
         isUsable = false;
-        repairAttemptCount = 0;
+        isQuarantined = false;
     }
 
     private void startRepair() throws IOException {
         if (isSuspended) {
             return;
         }
-        if (repairAttemptCount == 0) {
+        if (!isQuarantined) {
+            isQuarantined = true;
             store.quarantineStateFiles();
             stateMachine.reset();
             appliedIndex = 0;

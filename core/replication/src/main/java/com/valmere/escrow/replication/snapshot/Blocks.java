@@ -33,6 +33,15 @@ final class Blocks {
         return computeChecksum(block) == description.getBlockChecksums(blockIndex);
     }
 
+    static boolean hasAllBlocks(DiskFile file, SnapshotFile description) throws IOException {
+        ByteBuffer block = allocateBuffer(description.getSizeBytes());
+        boolean hasAllBlocks = file.getSize() >= description.getSizeBytes();
+        for (int blockIndex = 0; hasAllBlocks && blockIndex < description.getBlockChecksumsCount(); blockIndex++) {
+            hasAllBlocks = tryReadBlock(file, description, blockIndex, block);
+        }
+        return hasAllBlocks;
+    }
+
     static void readBlock(DiskFile file, SnapshotFile description, int blockIndex, ByteBuffer block)
             throws IOException {
         if (!tryReadBlock(file, description, blockIndex, block)) {
@@ -52,10 +61,7 @@ final class Blocks {
     static SnapshotFile extendDescription(DiskFile file, SnapshotFile known, long sizeBytes, ByteBuffer block)
             throws IOException {
         int blockIndex = (int) (Math.min(known.getSizeBytes(), sizeBytes) / SIZE_BYTES);
-        if (blockIndex < known.getBlockChecksumsCount()) {
-            // The partial block gets a new checksum, which must not hide damage to its old bytes.
-            readBlock(file, known, blockIndex, block);
-        }
+        int firstBlockIndex = blockIndex;
         SnapshotFile.Builder description = SnapshotFile.newBuilder()
                 .setName(known.getName())
                 .setSizeBytes(sizeBytes)
@@ -63,6 +69,10 @@ final class Blocks {
         for (; getOffset(blockIndex) < sizeBytes; blockIndex++) {
             readBytes(file, sizeBytes, blockIndex, block);
             description.addBlockChecksums(computeChecksum(block));
+        }
+        if (firstBlockIndex < known.getBlockChecksumsCount()) {
+            // The partial block has a new checksum, which must not hide damage to its old bytes.
+            readBlock(file, known, firstBlockIndex, block);
         }
         return description.build();
     }

@@ -2,36 +2,45 @@ package com.valmere.escrow.replication.snapshot;
 
 import static com.valmere.escrow.protocol.Checksums.computeChecksum;
 
+import com.valmere.escrow.replication.CorruptStateException;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.wire.SnapshotFile;
 import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.replication.wire.SnapshotRequest;
-import com.valmere.escrow.replication.wire.SnapshotResponse;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
-import com.valmere.escrow.runtime.NodeId;
-import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to assemble a peer's snapshot in the download directory. Only blocks that neither an earlier attempt nor
- * the node's own state files hold cross the network. Confined to the event loop; the disk is used in the background.
+ * One attempt to assemble a peer's snapshot in the download directory. A state file that the node has in full stays where
+ * it is. Of the others, only blocks that neither an earlier attempt nor the node's own version holds cross the network.
+ * Confined to the event loop; the disk is used in the background.
  */
-public final class SnapshotDownload {
-    private static final int MAX_CONCURRENT_BLOCKS = 16;
-    private static final long REQUEST_TIMEOUT_MS = 5_000;
+final class SnapshotDownload {
+    /** The files match their manifest, but not their own checksums. An earlier release writes such manifests. */
+    static final class DamagedSnapshotException extends UnavailableException {
+        private static final long serialVersionUID = 1;
+
+        DamagedSnapshotException(CorruptStateException damage) {
+            super(damage.toString());
+        }
+    }
 
     private final EventLoop loop;
-    private final Rpc<SnapshotRequest, SnapshotResponse> rpc;
-    private final NodeId source;
-    private final OpenSnapshot target;
+    private final SnapshotSource source;
+    private final SnapshotStore store;
+    private final StateFileVerifier verifier;
+    private final SnapshotManifest manifest;
     private final Map<String, DiskFile> localFiles = new LinkedHashMap<>();
     private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
     private int nextFileIndex;
@@ -39,56 +48,54 @@ public final class SnapshotDownload {
     private int runningBlockCount;
     private @Nullable Throwable firstFailure;
 
-    private SnapshotDownload(
-            EventLoop loop, Rpc<SnapshotRequest, SnapshotResponse> rpc, NodeId source, OpenSnapshot target) {
-        this.loop = loop;
-        this.rpc = rpc;
-        this.source = source;
-        this.target = target;
-    }
-
-    /**
-     * Completes when every file is synced. Fails with {@link UnavailableException} if {@code source} does.
-     *
-     * @param beforeOverwrite runs first, unless the snapshot extends that of the earlier attempt
-     */
-    public static CompletableFuture<SnapshotManifest> downloadSnapshot(
+    SnapshotDownload(
             EventLoop loop,
-            Rpc<SnapshotRequest, SnapshotResponse> rpc,
+            SnapshotSource source,
             SnapshotStore store,
-            NodeId source,
-            long minIndex,
-            IoTask beforeOverwrite) {
-        SnapshotRequest request =
-                SnapshotRequest.newBuilder().setMinIndex(minIndex).build();
-        return rpc.call(source, request, REQUEST_TIMEOUT_MS).thenCompose(response -> {
-            try {
-                if (!store.extendsDownload(response.getManifest())) {
-                    beforeOverwrite.run();
-                }
-                SnapshotDownload download =
-                        new SnapshotDownload(loop, rpc, source, store.openDownload(response.getManifest()));
-                download.openLocalFiles(store);
-                download.startBlocks();
-                return download.result;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+            StateFileVerifier verifier,
+            SnapshotManifest manifest) {
+        this.loop = loop;
+        this.source = source;
+        this.store = store;
+        this.verifier = verifier;
+        this.manifest = manifest;
     }
 
-    private void openLocalFiles(SnapshotStore store) throws IOException {
-        for (SnapshotFile file : target.getManifest().getStateFilesList()) {
-            DiskFile localFile = store.openLocalFile(file.getName());
-            if (localFile != null) {
-                localFiles.put(file.getName(), localFile);
+    CompletableFuture<SnapshotManifest> start() {
+        try {
+            for (SnapshotFile file : manifest.getStateFilesList()) {
+                DiskFile localFile = store.openLocalFile(file.getName());
+                if (localFile != null) {
+                    localFiles.put(file.getName(), localFile);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return loop.runInBackground(() -> store.openDownload(manifest, listIncompleteFiles()))
+                .thenCompose(target -> {
+                    startBlocks(target);
+                    return result;
+                });
+    }
+
+    /** Returns the state files that the node does not have in full, and syncs the others. */
+    private List<SnapshotFile> listIncompleteFiles() throws IOException {
+        List<SnapshotFile> incompleteFiles = new ArrayList<>();
+        for (SnapshotFile description : manifest.getStateFilesList()) {
+            DiskFile localFile = localFiles.get(description.getName());
+            if (localFile != null && Blocks.hasAllBlocks(localFile, description)) {
+                localFile.sync();
+            } else {
+                incompleteFiles.add(description);
             }
         }
+        return incompleteFiles;
     }
 
-    private void startBlocks() {
+    private void startBlocks(OpenSnapshot target) {
         while (firstFailure == null
-                && runningBlockCount < MAX_CONCURRENT_BLOCKS
+                && runningBlockCount < source.getWindowBlocks()
                 && nextFileIndex < target.getFileCount()) {
             if (nextBlockIndex == target.getDescription(nextFileIndex).getBlockChecksumsCount()) {
                 nextFileIndex++;
@@ -96,58 +103,60 @@ public final class SnapshotDownload {
                 continue;
             }
             runningBlockCount++;
-            obtainBlock(nextFileIndex, nextBlockIndex++)
-                    .whenCompleteAsync((_, failure) -> IoTask.runOrHalt(loop, () -> finishBlock(failure)), loop);
+            obtainBlock(target.getFile(nextFileIndex), target.getDescription(nextFileIndex), nextBlockIndex++)
+                    .whenCompleteAsync(
+                            (_, failure) -> IoTask.runOrHalt(loop, () -> finishBlock(target, failure)), loop);
         }
     }
 
-    private CompletableFuture<?> obtainBlock(int fileIndex, int blockIndex) {
-        return loop.runInBackground(() -> tryReuseBlock(fileIndex, blockIndex))
-                .thenCompose(isReused ->
-                        isReused ? CompletableFuture.completedFuture(blockIndex) : fetchBlock(fileIndex, blockIndex));
+    private CompletableFuture<?> obtainBlock(DiskFile file, SnapshotFile description, int blockIndex) {
+        return loop.runInBackground(() -> tryReuseBlock(file, description, blockIndex))
+                .thenCompose(isReused -> isReused
+                        ? CompletableFuture.completedFuture(blockIndex)
+                        : fetchBlock(file, description, blockIndex));
     }
 
-    private boolean tryReuseBlock(int fileIndex, int blockIndex) throws IOException {
-        SnapshotFile description = target.getDescription(fileIndex);
+    private boolean tryReuseBlock(DiskFile file, SnapshotFile description, int blockIndex) throws IOException {
         ByteBuffer block = Blocks.allocateBuffer(description.getSizeBytes());
         DiskFile localFile = localFiles.get(description.getName());
-        boolean isFound = Blocks.tryReadBlock(target.getFile(fileIndex), description, blockIndex, block)
+        boolean isFound = Blocks.tryReadBlock(file, description, blockIndex, block)
                 || (localFile != null && Blocks.tryReadBlock(localFile, description, blockIndex, block));
         if (isFound) {
             // An earlier attempt's block is written too: after a failed fsync, only the page cache holds it.
-            Blocks.writeBlock(target.getFile(fileIndex), blockIndex, block);
+            Blocks.writeBlock(file, blockIndex, block);
         }
         return isFound;
     }
 
-    private CompletableFuture<Integer> fetchBlock(int fileIndex, int blockIndex) {
-        SnapshotRequest request = SnapshotRequest.newBuilder()
-                .setBlock(SnapshotRequest.Block.newBuilder()
-                        .setImageName(target.getManifest().getImage().getName())
-                        .setFileIndex(fileIndex)
-                        .setBlockIndex(blockIndex))
+    private CompletableFuture<Integer> fetchBlock(DiskFile file, SnapshotFile description, int blockIndex) {
+        SnapshotRequest.Block request = SnapshotRequest.Block.newBuilder()
+                .setImageName(manifest.getImage().getName())
+                // The image, which is no state file, has index 0.
+                .setFileIndex(manifest.getStateFilesList().indexOf(description) + 1)
+                .setBlockIndex(blockIndex)
                 .build();
-        return rpc.call(source, request, REQUEST_TIMEOUT_MS)
-                .thenCompose(response -> loop.runInBackground(() -> {
-                    ByteBuffer block = response.getBlock().asReadOnlyByteBuffer();
-                    SnapshotFile description = target.getDescription(fileIndex);
+        return source.fetchBlock(request)
+                .thenCompose(bytes -> loop.runInBackground(() -> {
+                    ByteBuffer block = bytes.asReadOnlyByteBuffer();
                     if (computeChecksum(block) != description.getBlockChecksums(blockIndex)) {
-                        throw new UnavailableException(source + " sent a damaged block of " + description.getName());
+                        throw new UnavailableException(
+                                source.getPeer() + " sent a damaged block of " + description.getName());
                     }
-                    Blocks.writeBlock(target.getFile(fileIndex), blockIndex, block);
+                    Blocks.writeBlock(file, blockIndex, block);
                     return blockIndex;
                 }));
     }
 
-    private void finishBlock(@Nullable Throwable failure) {
+    private void finishBlock(OpenSnapshot target, @Nullable Throwable failure) {
         runningBlockCount--;
         firstFailure = firstFailure == null ? failure : firstFailure;
-        startBlocks();
+        startBlocks(target);
         if (runningBlockCount > 0) {
             return;
         }
-        loop.runInBackground(this::syncAndCloseFiles).whenComplete((manifest, syncFailure) -> {
-            Throwable cause = syncFailure == null ? firstFailure : syncFailure;
+        boolean isComplete = firstFailure == null;
+        loop.runInBackground(() -> finishFiles(target, isComplete)).whenComplete((_, finishFailure) -> {
+            Throwable cause = finishFailure == null ? firstFailure : finishFailure;
             if (cause == null) {
                 result.complete(manifest);
             } else {
@@ -156,15 +165,23 @@ public final class SnapshotDownload {
         });
     }
 
-    private SnapshotManifest syncAndCloseFiles() throws IOException {
+    /** Syncs and closes the files, and verifies them if {@code isComplete}. */
+    private OpenSnapshot finishFiles(OpenSnapshot target, boolean isComplete) throws IOException {
         for (DiskFile localFile : localFiles.values()) {
             localFile.close();
         }
         try (target) {
             for (int fileIndex = 0; fileIndex < target.getFileCount(); fileIndex++) {
+                SnapshotFile description = target.getDescription(fileIndex);
                 target.getFile(fileIndex).sync();
+                if (isComplete && fileIndex > 0) {
+                    verifier.verifyFile(
+                            description.getName(), target.getFile(fileIndex), 0, description.getSizeBytes());
+                }
             }
+        } catch (CorruptStateException e) {
+            throw new DamagedSnapshotException(e);
         }
-        return target.getManifest();
+        return target;
     }
 }

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * many newer snapshots are taken. Confined to the event loop; blocks are read in the background.
  */
 public final class SnapshotServer {
-    private static final long IDLE_TIMEOUT_MS = 30_000;
+    static final long IDLE_TIMEOUT_MS = 30_000;
 
     /** The replica whose snapshots are served. */
     public interface Owner {

@@ -3,6 +3,7 @@ package com.valmere.escrow.replication.snapshot;
 import com.valmere.escrow.replication.CorruptStateException;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.replication.io.MessageFiles;
@@ -12,10 +13,12 @@ import com.valmere.escrow.replication.wire.SnapshotManifest;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.DiskFile;
 import com.valmere.escrow.runtime.EventLoop;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +138,7 @@ public final class SnapshotStore {
 
     /** Makes a completely downloaded snapshot the one that {@link #loadManifest} finds. */
     public void commitDownload(SnapshotManifest downloaded) throws IOException {
+        stateDirectory.syncDirectory();
         downloadStateDirectory.syncDirectory();
         MessageFiles.writeMessage(downloadDirectory, MANIFEST_FILE, downloaded);
     }
@@ -169,7 +173,12 @@ public final class SnapshotStore {
      *
      * @param header the manifest without its files
      */
-    SnapshotManifest writeSnapshot(Snapshot snapshot, SnapshotManifest previous, SnapshotManifest header, long imageId)
+    SnapshotManifest writeSnapshot(
+            Snapshot snapshot,
+            StateFileVerifier verifier,
+            SnapshotManifest previous,
+            SnapshotManifest header,
+            long imageId)
             throws IOException {
         SnapshotManifest.Builder written = header.toBuilder();
         // Replicas may write different bytes for one index, so the name is unique.
@@ -180,7 +189,7 @@ public final class SnapshotStore {
         Map<String, SnapshotFile> knownFiles = new HashMap<>();
         previous.getStateFilesList().forEach(file -> knownFiles.put(file.getName(), file));
         for (Snapshot.FilePrefix prefix : snapshot.getFiles()) {
-            written.addStateFiles(syncStateFile(prefix, knownFiles.get(prefix.name())));
+            written.addStateFiles(syncStateFile(prefix, verifier, knownFiles.get(prefix.name())));
         }
         stateDirectory.syncDirectory();
         directory.syncDirectory();
@@ -201,11 +210,25 @@ public final class SnapshotStore {
         return new OpenSnapshot(manifest, directory, stateDirectory);
     }
 
-    /** Opens the download's files, which keep what an earlier attempt has written. */
-    OpenSnapshot openDownload(SnapshotManifest expected) throws IOException {
+    /**
+     * Opens the download's image and {@code stateFiles}, which keep what an earlier attempt has written. The install keeps
+     * the node's own version of every other state file. May run on a background thread.
+     */
+    OpenSnapshot openDownload(SnapshotManifest expected, List<SnapshotFile> stateFiles) throws IOException {
         deleteOtherImages(downloadDirectory, expected);
+        for (SnapshotFile file : expected.getStateFilesList()) {
+            if (!stateFiles.contains(file)) {
+                downloadStateDirectory.delete(file.getName());
+            }
+        }
         MessageFiles.writeMessage(downloadDirectory, EXPECTED_MANIFEST_FILE, expected);
-        return new OpenSnapshot(expected, downloadDirectory, downloadStateDirectory);
+        return new OpenSnapshot(
+                expected.toBuilder()
+                        .clearStateFiles()
+                        .addAllStateFiles(stateFiles)
+                        .build(),
+                downloadDirectory,
+                downloadStateDirectory);
     }
 
     /** Opens this node's own version of a state file, or returns null if it has none. */
@@ -215,7 +238,9 @@ public final class SnapshotStore {
         return source.exists(name) ? source.openFile(name) : null;
     }
 
-    private SnapshotFile syncStateFile(Snapshot.FilePrefix prefix, @Nullable SnapshotFile previous) throws IOException {
+    private SnapshotFile syncStateFile(
+            Snapshot.FilePrefix prefix, StateFileVerifier verifier, @Nullable SnapshotFile previous)
+            throws IOException {
         if (previous != null && previous.getSizeBytes() == prefix.sizeBytes()) {
             return previous;
         }
@@ -225,7 +250,12 @@ public final class SnapshotStore {
         try (DiskFile file = stateDirectory.openFile(prefix.name())) {
             file.sync();
             ByteBuffer block = Blocks.allocateBuffer(Math.max(prefix.sizeBytes(), known.getSizeBytes()));
-            return Blocks.extendDescription(file, known, prefix.sizeBytes(), block);
+            SnapshotFile description = Blocks.extendDescription(file, known, prefix.sizeBytes(), block);
+            // This comes last, so it finds any damage that the new checksums include.
+            verifier.verifyFile(prefix.name(), file, known.getSizeBytes(), prefix.sizeBytes());
+            return description;
+        } catch (EOFException e) {
+            throw new CorruptStateException(prefix.name() + " is shorter than " + prefix.sizeBytes() + " bytes", e);
         }
     }
 
@@ -237,13 +267,14 @@ public final class SnapshotStore {
             return;
         }
         downloadDirectory.syncDirectory();
+        // The download omits the intact ones, and replaces the others.
+        Directories.moveFiles(quarantineDirectory, stateDirectory);
         for (SnapshotFile file : downloaded.getStateFilesList()) {
             moveIfPresent(downloadStateDirectory, file.getName(), stateDirectory);
         }
         moveIfPresent(downloadDirectory, downloaded.getImage().getName(), directory);
         stateDirectory.syncDirectory();
         directory.syncDirectory();
-        Directories.deleteFiles(quarantineDirectory, _ -> true);
         downloadDirectory.move(MANIFEST_FILE, directory, MANIFEST_FILE);
         directory.syncDirectory();
         downloadDirectory.syncDirectory();

@@ -1,6 +1,7 @@
 package com.valmere.escrow.replication.snapshot;
 
 import com.valmere.escrow.replication.Snapshot;
+import com.valmere.escrow.replication.StateFileVerifier;
 import com.valmere.escrow.replication.StateMachine;
 import com.valmere.escrow.replication.io.IoTask;
 import com.valmere.escrow.replication.wire.EntryRange;
@@ -46,9 +47,10 @@ public final class SnapshotWriter {
         Snapshot snapshot = stateMachine.captureSnapshot();
         long captureTimeMs = context.loop().getMonotonicTimeMs() - startTimeMs;
         SnapshotManifest previous = store.getManifest();
+        StateFileVerifier verifier = stateMachine.getFileVerifier();
         long imageId = context.random().nextLong();
         lastWrite = context.loop()
-                .runInBackground(() -> store.writeSnapshot(snapshot, previous, header, imageId))
+                .runInBackground(() -> store.writeSnapshot(snapshot, verifier, previous, header, imageId))
                 .whenComplete((_, _) -> IoTask.runOrHalt(context.loop(), snapshot::close))
                 .thenCompose(written -> {
                     LOGGER.info(
