@@ -17,10 +17,11 @@ public record ChainKeys(IntPredicate isKnownStore, Predicate<String> isKnownSku)
     /** For validation without a hub. */
     public static final ChainKeys ANY = new ChainKeys(_ -> true, _ -> true);
 
-    /** Fetches the keys that an import of {@code subject} checks. The hubs skip demand for an unknown key. */
+    /** Fetches the keys that an import of {@code subject} checks. Demand needs the skus only to match their spellings. */
     public static ChainKeys fetchKeys(HubClient hubs, CsvImport.Subject subject) {
         return switch (subject) {
-            case PRODUCTS, DEMAND -> ANY;
+            case PRODUCTS -> ANY;
+            case DEMAND -> new ChainKeys(ANY.isKnownStore, fetchSkus(hubs)::contains);
             case ACCOUNTS -> new ChainKeys(fetchStores(hubs)::contains, ANY.isKnownSku);
             case STOCK -> new ChainKeys(fetchStores(hubs)::contains, fetchSkus(hubs)::contains);
         };

@@ -46,7 +46,7 @@ public final class CsvImport implements Closeable {
             case PRODUCTS -> new ProductTable();
             case STOCK -> StoreItemTable.ofStock(chainKeys);
             case ACCOUNTS -> new AccountTable(chainKeys.isKnownStore());
-            case DEMAND -> StoreItemTable.ofDemand();
+            case DEMAND -> StoreItemTable.ofDemand(chainKeys);
         };
     }
 

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 final class ProductTable implements ImportTable {
     private static final Pattern STORE_COLUMN = Pattern.compile("store(id|no|nr|num|number|code)?");
 
+    /** Columns that {@code export products} writes, and that a product list from elsewhere lacks. */
+    private static final List<String> EXPORT_FIELD_NAMES = List.of("onhand", "held", "compensated");
+
     private record Product(
             String sku,
             String name,
@@ -36,6 +39,7 @@ final class ProductTable implements ImportTable {
 
     private final List<Product> products = new ArrayList<>();
     private final Map<String, Occurrence> occurrencesByCanonicalSku = new HashMap<>();
+    private boolean isExport;
 
     /** The second header is that of {@code export products}. */
     @Override
@@ -45,6 +49,7 @@ final class ProductTable implements ImportTable {
 
     @Override
     public void checkHeader(CsvHeader header) {
+        isExport = header.fieldNames().containsAll(EXPORT_FIELD_NAMES);
         for (int index : header.extraFieldIndexes()) {
             String fieldName = header.fieldNames().get(index);
             if (STORE_COLUMN.matcher(fieldName).matches()) {
@@ -60,8 +65,7 @@ final class ProductTable implements ImportTable {
 
     @Override
     public void addRow(CsvRow row) {
-        boolean isExport = row.hasColumn("on_hand");
-        Product product = readProduct(row, isExport ? "on_hand" : "stock");
+        Product product = readProduct(row, row.hasColumn("on_hand") ? "on_hand" : "stock");
         String canonicalSku = Skus.canonicalize(product.sku);
         for (String sku : Skus.listLookupSkus(product.sku)) {
             Occurrence first = occurrencesByCanonicalSku.get(sku);

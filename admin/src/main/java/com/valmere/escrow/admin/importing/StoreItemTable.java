@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +58,7 @@ final class StoreItemTable implements ImportTable {
     }
 
     private final ChainKeys chainKeys;
+    private final boolean allowsUnknownSkus;
     private final String valueColumnName;
     private final ValueColumn values;
     private final RowFactory rowFactory;
@@ -68,9 +70,15 @@ final class StoreItemTable implements ImportTable {
 
     private int rowCount;
 
-    private StoreItemTable(ChainKeys chainKeys, String valueColumnName, ValueColumn values, RowFactory rowFactory)
+    private StoreItemTable(
+            ChainKeys chainKeys,
+            boolean allowsUnknownSkus,
+            String valueColumnName,
+            ValueColumn values,
+            RowFactory rowFactory)
             throws IOException {
         this.chainKeys = chainKeys;
+        this.allowsUnknownSkus = allowsUnknownSkus;
         this.valueColumnName = valueColumnName;
         this.values = values;
         this.rowFactory = rowFactory;
@@ -78,12 +86,14 @@ final class StoreItemTable implements ImportTable {
 
     static StoreItemTable ofStock(ChainKeys chainKeys) throws IOException {
         return new StoreItemTable(
-                chainKeys, "stock", row -> row.getInteger("stock", 0, Limits.MAX_QUANTITY), Stock::new);
+                chainKeys, false, "stock", row -> row.getInteger("stock", 0, Limits.MAX_QUANTITY), Stock::new);
     }
 
-    static StoreItemTable ofDemand() throws IOException {
+    /** The hubs skip the demand for an unknown store or item. */
+    static StoreItemTable ofDemand(ChainKeys chainKeys) throws IOException {
         return new StoreItemTable(
-                ChainKeys.ANY,
+                new ChainKeys(ChainKeys.ANY.isKnownStore(), chainKeys.isKnownSku()),
+                true,
                 "units_per_day",
                 new DecimalColumn("units_per_day"),
                 (store, sku, value) -> new Demand(store, sku, Double.longBitsToDouble(value)));
@@ -150,6 +160,7 @@ final class StoreItemTable implements ImportTable {
         String sku = Skus.listLookupSkus(spelling).stream()
                 .filter(chainKeys.isKnownSku())
                 .findFirst()
+                .or(() -> allowsUnknownSkus ? Optional.of(Skus.canonicalize(spelling)) : Optional.empty())
                 .orElseThrow(() -> row.createError(
                         "sku",
                         "is not an item of this chain. Check its leading zeros, or run 'import products' first."));

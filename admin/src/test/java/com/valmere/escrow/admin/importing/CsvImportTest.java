@@ -204,10 +204,30 @@ class CsvImportTest {
 
     @Test
     void keepsTwoFormsOfAUpcApartInAnExport() throws IOException {
-        assertThat(readRows(
-                        Subject.PRODUCTS, "sku,name,unit,on_hand\n'04252614,Can,each,5\n'042100005264,Pack,each,9\n"))
+        assertThat(
+                        readRows(
+                                Subject.PRODUCTS,
+                                "sku,name,unit,on_hand,debt,sold,held,compensated\n'04252614,Can,each,5,0,0,0,0\n'042100005264,Pack,each,9,0,0,0,0\n"))
                 .hasSize(2)
                 .allMatch(row -> row.endsWith("\"verbatim\":true}"));
+    }
+
+    @Test
+    void takesTwoFormsOfAUpcAsOneItemInAnotherFileWithOnHand() throws IOException {
+        String content = "SKU,Name,Unit,On Hand\n042100005264,Tissues,each,50\n04252614,Tissues,each,";
+
+        assertThat(readRows(Subject.PRODUCTS, content + "50\n")).hasSize(1);
+        assertThatThrownBy(() -> readRows(Subject.PRODUCTS, content + "51\n"))
+                .hasMessageContainingAll("line 3, ", "is also on line 2,");
+    }
+
+    @Test
+    void rejectsConflictingDemandUnderTwoFormsOfAUpcAndKeepsAnUnknownSku() throws IOException {
+        String content = "store,sku,units_per_day\n1,042100005264,500\n1,absent,2\n1,04252614,";
+
+        assertThat(readRows(Subject.DEMAND, content + "500\n")).hasSize(2);
+        assertThatThrownBy(() -> readRows(Subject.DEMAND, content + "1\n"))
+                .hasMessageContainingAll("line 4, ", "is also on line 2,");
     }
 
     @Test
