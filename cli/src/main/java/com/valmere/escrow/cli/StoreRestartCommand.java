@@ -48,6 +48,11 @@ abstract class StoreRestartCommand extends BaseCommand {
 
     abstract boolean needsRestart(Diagnosis diagnosis);
 
+    /** Returns whether to stop after giving the hubs the stores' items and blocks. */
+    boolean isCatalogOnly() {
+        return false;
+    }
+
     @Override
     final void execute() throws IOException {
         try (DeploymentClient client = directory.openClient();
@@ -80,8 +85,13 @@ abstract class StoreRestartCommand extends BaseCommand {
                                 "Damaged in " + log.name() + ":",
                                 log.log().readDoubts().damagedParts()));
                 requireNoOmissions(diagnoses);
+            } else if (isCatalogOnly()) {
+                printList("Recreated without stock:", recoverCatalog(client, restartedStores));
+                getOutput()
+                        .println("No operation is merged yet. Repeat the changes at the hubs since the backup, in their"
+                                + " original order, and then run this command without --catalog-only.");
             } else {
-                recoverCatalog(client, restartedStores);
+                requireNoCreatedItems(recoverCatalog(client, restartedStores));
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
@@ -139,14 +149,20 @@ abstract class StoreRestartCommand extends BaseCommand {
                     + ". Start two nodes of each, with this release, or name the others with --stores. A store with one disk left"
                     + " needs 'escrow host promote', and one with none 'escrow store rebuild'.");
         }
-        printList("Plan: pause the tills, salvage the logs and restart the stores", restartedStores);
+        if (!isCatalogOnly()) {
+            printList("Plan: pause the tills, salvage the logs and restart the stores", restartedStores);
+        }
         return restartedStores;
     }
 
-    /** A restart replaces a store's catalog and blocks with the hubs', so restored hubs must get them first. */
-    private void recoverCatalog(DeploymentClient client, List<Integer> stores) {
+    /** A restart replaces a store's catalog and blocks with the hubs', so restored hubs must get them first. Returns the new skus. */
+    private List<String> recoverCatalog(DeploymentClient client, List<Integer> stores) {
         List<String> createdSkus = new CatalogRecovery(client).createMissingItems(stores);
         printList("Blocked again, as at the stores:", new BlockRecovery(client).recoverBlocks(stores));
+        return createdSkus;
+    }
+
+    private static void requireNoCreatedItems(List<String> createdSkus) {
         if (!createdSkus.isEmpty()) {
             throw new CommandException(
                     "the backup lacked these items, which now exist without stock: " + formatList(createdSkus)

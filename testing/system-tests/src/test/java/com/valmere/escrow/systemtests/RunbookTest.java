@@ -135,6 +135,9 @@ class RunbookTest extends RunbookFixture {
         hosts.runOnHosts(HUB_HOSTS, readDeployStep(START_STEP));
         assertThat(hosts.runCommand(restoreSteps.get(1).strip()).requireFailure(1))
                 .contains("the backup lacked these items", "tea", "coffee", "cocoa");
+        assertThat(hosts.runAsOperator(restoreSteps.get(1).strip() + " --catalog-only"))
+                .contains("No operation is merged");
+        assertThat(getHubs().getItem("coffee").sold()).isZero();
         hosts.runAsOperator(importCommand);
         hosts.runAsOperator(restoreSteps.get(1));
 
