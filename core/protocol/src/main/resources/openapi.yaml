@@ -1147,7 +1147,8 @@ paths:
       summary: Load a batch of opening counts
       description: >-
         A store and item that was counted or imported before is skipped, so a request is safe to repeat. So is a store
-        that is not connected. An invalid row, such as one with an unknown store or sku, changes nothing.
+        that is retired, being rebuilt or not upgraded, but a row of 0 clears a retired store's record.
+        An invalid row, such as one with an unknown store or sku, changes nothing.
       requestBody:
         required: true
         content:
@@ -1823,7 +1824,7 @@ components:
               differing_count: {type: integer, description: Skipped or renamed products that differ from their row.}
               skipped_stores:
                 type: array
-                description: Stores that are not connected or not upgraded. Their rows of stock are in no count.
+                description: Stores that are retired, being rebuilt or not upgraded. Their rows of stock are in no count.
                 items: {$ref: '#/components/schemas/Store'}
     Problem:
       description: |

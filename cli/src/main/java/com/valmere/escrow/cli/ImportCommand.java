@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
             "Loads a CSV file, and returns when connected stores hold their slices.",
             "A file with an invalid row changes nothing. Items, accounts and counted stock that exist stay as they are,"
                     + " so an import is safe to repeat.",
-            "An import of stock skips the stores that are not connected, names them, and exits 1."
+            "An import of stock skips the stores that are retired or not upgraded, names them, and exits 1."
         },
         footer = {
             "  escrow import products --dir /tmp/chain products.csv",
@@ -111,7 +111,8 @@ final class ImportCommand extends BaseCommand {
         if (!stores.isEmpty()) {
             throw new CommandException("skipped the rows of " + (stores.size() == 1 ? "store " : "stores ")
                     + stores.stream().map(String::valueOf).collect(Collectors.joining(", "))
-                    + ": not connected, or not upgraded yet. Import the same file again when that has changed.");
+                    + ": retired, being rebuilt, or not upgraded yet. A row replaces the store's record, so import"
+                    + " the stock that the store has when that has changed. A retired store takes only rows of 0.");
         }
     }
 

@@ -13,6 +13,7 @@ import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.store.StoreFixture.Answer;
 import com.valmere.escrow.store.state.SliceDigests;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +41,17 @@ class StockTest {
         assertThat(List.of(totals.retained, totals.spent, totals.standbyChange, totals.stockChange))
                 .containsExactly(24L, 6L, 20L, 18L);
         assertThat(totals.isDelivered).isTrue();
+    }
+
+    @Test
+    void aTransferDoesNotMarkItsItemAsDelivered() {
+        store.postOperation(
+                "/v1/deliveries",
+                Map.of("lines", StoreFixture.createBasket("milk", 1).get("lines"), "reason", "transfer"));
+        store.simulator.runFor(2_000);
+
+        assertThat(store.getMergedTotals(milk).stockChange).isEqualTo(1);
+        assertThat(store.getMergedTotals(milk).isDelivered).isFalse();
     }
 
     @Test

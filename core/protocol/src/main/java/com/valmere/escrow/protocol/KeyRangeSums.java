@@ -18,6 +18,10 @@ public record KeyRangeSums(List<KeySums> ranges) {
         return ranges.stream().mapToInt(KeySums::getKeyCount).sum();
     }
 
+    public int getObservationCount() {
+        return ranges.stream().mapToInt(KeySums::getObservationsCount).sum();
+    }
+
     /** Returns these sums followed by {@code later}, in ranges of at most {@code maxKeyCount} keys. */
     public KeyRangeSums add(KeySums later, int maxKeyCount) {
         List<KeySums> result = new ArrayList<>();

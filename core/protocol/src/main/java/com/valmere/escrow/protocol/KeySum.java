@@ -1,5 +1,9 @@
 package com.valmere.escrow.protocol;
 
+import com.valmere.escrow.protocol.wire.StockObservation;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * What a range of a store's event log did to one key. Instances are mutable and reused.
  *
@@ -32,7 +36,7 @@ public final class KeySum {
     public long stockChange;
     /** Whether the range has an operation that makes the store carry the item, even if {@link #stockChange} is 0. */
     public boolean isCarried;
-    /** Whether the range has a delivery of the item. */
+    /** Whether the range has a delivery of the item, other than a transfer. */
     public boolean isDelivered;
     /** Units that sales with goods in hand booked as found, and sold. They change no balance and no slice. */
     public long found;
@@ -42,4 +46,26 @@ public final class KeySum {
     public boolean isCounted;
     /** If {@link #isCounted}, the stock record at the end of the range. */
     public long countedStock;
+    /** The range's counts and finds, in log order. Empty if a store of version 2 has summed the range. */
+    List<StockObservation> observations = List.of();
+
+    /** Returns the counts and finds in log order. If the store did not send that order, all are at the range's end. */
+    public List<StockObservation> listObservations() {
+        if (!observations.isEmpty() || (!isCounted && found == 0)) {
+            return observations;
+        }
+        StockObservation atEnd = StockObservation.newBuilder()
+                .setKey(key)
+                .setPriorStockChange(stockChange)
+                .build();
+        return Stream.of(
+                        atEnd.toBuilder().setQuantity(found - uncountedFound).build(),
+                        atEnd.toBuilder()
+                                .setIsCount(isCounted)
+                                .setQuantity(isCounted ? countedStock : 0)
+                                .build(),
+                        atEnd.toBuilder().setQuantity(uncountedFound).build())
+                .filter(observation -> observation.getIsCount() || observation.getQuantity() != 0)
+                .toList();
+    }
 }

@@ -3,10 +3,13 @@ package com.valmere.escrow.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +48,8 @@ public final class KeySumsBuilder {
     private final Long2IntOpenHashMap rowOffsetByKey = new Long2IntOpenHashMap();
     private final LongArrayList rows = new LongArrayList();
     private final long[] encodedRow = new long[SUM_COUNT];
+    private final Long2ObjectOpenHashMap<List<StockObservation>> observationsByKey = new Long2ObjectOpenHashMap<>();
+    private int observationCount;
 
     public KeySumsBuilder() {
         rowOffsetByKey.defaultReturnValue(ABSENT);
@@ -52,6 +57,10 @@ public final class KeySumsBuilder {
 
     public int getKeyCount() {
         return rowOffsetByKey.size();
+    }
+
+    public int getObservationCount() {
+        return observationCount;
     }
 
     public void addSpent(long key, long quantity) {
@@ -102,13 +111,51 @@ public final class KeySumsBuilder {
         }
     }
 
+    /** Call after adding the stock change of the sale that found the units. */
     public void addFound(long key, long quantity) {
+        addObservation(StockObservation.newBuilder().setKey(key).setQuantity(quantity));
         addQuantity(key, FOUND, quantity);
         addQuantity(key, UNCOUNTED_FOUND, quantity);
     }
 
-    /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */
+    /** Adds a count whose time is unknown. */
     public void addCount(long key, long stock) {
+        addCount(key, stock, 0);
+    }
+
+    /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */
+    public void addCount(long key, long stock, long recordedAtMs) {
+        addObservation(StockObservation.newBuilder()
+                .setKey(key)
+                .setIsCount(true)
+                .setQuantity(stock)
+                .setRecordedAtMs(recordedAtMs));
+        setCountedStock(key, stock);
+    }
+
+    /** Replaces the item's counts by one of {@code stock}, unless they already lead to that stock record. */
+    public void replaceCounts(long key, long stock) {
+        int rowOffset = getOrAddRow(key);
+        if (rows.getLong(rowOffset + COUNTED) == 0 || rows.getLong(rowOffset + COUNTED_STOCK) != stock) {
+            List<StockObservation> observations = observationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+            observationCount -= observations.size();
+            observations.removeIf(StockObservation::getIsCount);
+            observationCount += observations.size();
+            addCount(key, stock);
+        }
+    }
+
+    /** Appends {@code observation}, whose prior stock change is relative to the row's current one. */
+    private void addObservation(StockObservation.Builder observation) {
+        long stockChange = rows.getLong(getOrAddRow(observation.getKey()) + STOCK_CHANGE);
+        observation.setPriorStockChange(Math.addExact(stockChange, observation.getPriorStockChange()));
+        observationsByKey
+                .computeIfAbsent(observation.getKey(), _ -> new ArrayList<>(1))
+                .add(observation.build());
+        observationCount++;
+    }
+
+    private void setCountedStock(long key, long stock) {
         int rowOffset = getOrAddRow(key);
         rows.set(rowOffset + CARRIED, 1);
         rows.set(rowOffset + COUNTED, 1);
@@ -127,6 +174,7 @@ public final class KeySumsBuilder {
 
     void addSum(KeySum sum) {
         int rowOffset = getOrAddRow(sum.key);
+        sum.listObservations().forEach(observation -> addObservation(observation.toBuilder()));
         addAt(rowOffset + SPENT, sum.spent);
         addAt(rowOffset + CREDITED, sum.credited);
         addAt(rowOffset + RETAINED, sum.retained);
@@ -138,7 +186,7 @@ public final class KeySumsBuilder {
             addStockChange(sum.key, sum.stockChange);
         }
         if (sum.isCounted) {
-            addCount(sum.key, sum.countedStock);
+            setCountedStock(sum.key, sum.countedStock);
         }
         if (sum.isDelivered) {
             markDelivered(sum.key);
@@ -165,7 +213,7 @@ public final class KeySumsBuilder {
     }
 
     private KeySums encodeRows(long[] flippedKeys) {
-
+        KeySums.Builder sums = KeySums.newBuilder();
         ByteString.Output bytes = ByteString.newOutput();
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_SIZE_BYTES);
         try {
@@ -174,14 +222,16 @@ public final class KeySumsBuilder {
                 long key = flippedKey ^ Long.MIN_VALUE;
                 output.writeUInt64NoTag(key - previousKey);
                 writeSums(output, rowOffsetByKey.get(key));
+                if (observationsByKey.containsKey(key)) {
+                    sums.addAllObservations(observationsByKey.get(key));
+                }
                 previousKey = key;
             }
             output.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return KeySums.newBuilder()
-                .setKeyCount(flippedKeys.length)
+        return sums.setKeyCount(flippedKeys.length)
                 .setRows(bytes.toByteString())
                 .build();
     }

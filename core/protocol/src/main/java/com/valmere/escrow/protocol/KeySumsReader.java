@@ -2,9 +2,13 @@ package com.valmere.escrow.protocol;
 
 import com.google.protobuf.CodedInputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Reads what {@link KeySumsBuilder} wrote, one key at a time. */
 public final class KeySumsReader {
@@ -17,6 +21,7 @@ public final class KeySumsReader {
 
     private final int sizeBytes;
     private final int keyCount;
+    private final Map<Long, List<StockObservation>> observationsByKey;
     private int offset;
     private int readCount;
     private long key;
@@ -24,6 +29,9 @@ public final class KeySumsReader {
 
     public KeySumsReader(KeySums sums) {
         this.keyCount = sums.getKeyCount();
+        this.observationsByKey = sums.getObservationsCount() == 0
+                ? Map.of()
+                : sums.getObservationsList().stream().collect(Collectors.groupingBy(StockObservation::getKey));
         // The rows may be a rope of network buffers, which is slower to decode than to copy.
         this.sizeBytes = sums.getRows().size();
         this.bytes = new byte[sizeBytes + 2];
@@ -97,6 +105,7 @@ public final class KeySumsReader {
         row.isCounted = hasBit(KeySumsBuilder.COUNTED);
         row.countedStock = readSignedSum(KeySumsBuilder.COUNTED_STOCK);
         row.isDelivered = hasBit(KeySumsBuilder.DELIVERED);
+        row.observations = row.isCounted || row.found != 0 ? observationsByKey.getOrDefault(key, List.of()) : List.of();
     }
 
     private long readSum(int bit) throws IOException {

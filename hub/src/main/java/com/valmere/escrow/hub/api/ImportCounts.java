@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
  * @param skippedCount the rows that the ledger had, and demand of an unknown item or store
  * @param updatedCount the existing products that were renamed
  * @param differingCount the skipped or renamed products that differ from their row
- * @param skippedStores the stores whose rows of stock are in no count, because they are not connected
+ * @param skippedStores the stores whose rows of stock are in no count, because they are retired, being rebuilt or not upgraded
  */
 public record ImportCounts(
         long appliedCount, long skippedCount, long updatedCount, long differingCount, List<Integer> skippedStores) {

@@ -44,6 +44,7 @@ import com.valmere.escrow.hub.ledger.settlement.SumApplier;
 import com.valmere.escrow.hub.ledger.settlement.SumBatch;
 import com.valmere.escrow.hub.ledger.stock.Adjustments;
 import com.valmere.escrow.hub.ledger.stock.Counts;
+import com.valmere.escrow.hub.ledger.stock.RecentCounts;
 import com.valmere.escrow.hub.ledger.stock.StockRecords;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
@@ -83,6 +84,7 @@ final class Shard {
     private final DemandTokens demandTokens = new DemandTokens();
     private final SellOutDetector sellOutDetector = new SellOutDetector(clock);
     private final PrefetchHolds prefetchHolds = new PrefetchHolds(clock);
+    private final RecentCounts recentCounts = new RecentCounts();
     private final Refills refills;
     private final Denials denials;
     private final Borrows borrows;
@@ -118,9 +120,20 @@ final class Shard {
         denials = new Denials(sessions, grants, settings);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, clock);
         settlement = new Settlement(table, sessions, recalls, catalog, records);
-        adjustments = new Adjustments(catalog, refills, stockRecords, foundLimits, watchedKeys, records, clock);
+        adjustments = new Adjustments(
+                catalog, refills, stockRecords, foundLimits, watchedKeys, records, restores, settings, clock);
         counts = new Counts(
-                sessions, catalog, stockRecords, adjustments, refills, foundLimits, watchedKeys, records, clock);
+                sessions,
+                catalog,
+                stockRecords,
+                adjustments,
+                refills,
+                foundLimits,
+                watchedKeys,
+                recentCounts,
+                records,
+                settings,
+                clock);
         itemCommands = new ItemCommands(
                 table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, settings, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
@@ -312,6 +325,7 @@ final class Shard {
         records.saveTo(image);
         denials.saveTo(image);
         stockRecords.saveTo(image);
+        recentCounts.saveTo(image);
         borrows.saveTo(image);
         prefetchHolds.saveTo(image);
         settlement.saveTo(image);
@@ -337,6 +351,7 @@ final class Shard {
         records.restoreFrom(image);
         denials.restoreFrom(image);
         stockRecords.restoreFrom(image);
+        recentCounts.restoreFrom(image);
         rebalancer.restore(image.getRebalancer());
         sellOutDetector.restore(image.getSellOut());
         borrows.restoreFrom(image);

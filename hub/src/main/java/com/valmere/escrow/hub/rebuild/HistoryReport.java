@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.rebuild;
 import com.valmere.escrow.hub.audit.HistorySums;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
@@ -56,8 +57,8 @@ final class HistoryReport {
         forEachItem(recorded.foundLines(), 1, keySums::addUnsold);
         Operation operation = recorded.request().operation();
         if (operation instanceof Operation.Count(List<Line> lines)) {
-            addCount(lines);
-        } else if (operation instanceof Operation.Delivery delivery) {
+            forEachItem(lines, 1, (key, stock) -> keySums.addCount(key, stock, recorded.recordedAtMs()));
+        } else if (operation instanceof Operation.Delivery delivery && delivery.reason() != DeliveryReason.TRANSFER) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
         } else if (operation instanceof Operation.AccountSignup signup) {
             addIntent(recorded.position(), signup.accountKey(), 0);
@@ -67,7 +68,7 @@ final class HistoryReport {
     }
 
     void addCount(List<Line> lines) {
-        forEachItem(lines, 1, keySums::addCount);
+        forEachItem(lines, 1, keySums::replaceCounts);
     }
 
     /** Undoes the sums of an operation that the shard has merged. */

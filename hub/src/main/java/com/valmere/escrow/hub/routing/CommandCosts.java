@@ -33,7 +33,10 @@ public final class CommandCosts {
     }
 
     public static int getCost(Report report) {
-        return report.getSums().getKeyCount() + report.getIntentsCount() + report.getSupplierChargesCount();
+        return report.getSums().getKeyCount()
+                + report.getSums().getObservationsCount()
+                + report.getIntentsCount()
+                + report.getSupplierChargesCount();
     }
 
     static int getCost(LedgerCommand command) {

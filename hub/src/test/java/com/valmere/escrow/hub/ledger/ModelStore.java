@@ -102,14 +102,19 @@ final class ModelStore {
         return true;
     }
 
+    /** Logs a count without a time, which no later count corrects. */
     void count(long key, long stock) {
+        count(key, stock, 0);
+    }
+
+    void count(long key, long stock, long recordedAtMs) {
         long released = Math.clamp(getStock(key) - stock, 0, getSlice(key));
         long standbyChange = lowerSlice(key, released);
         stockRecords.put(key, stock);
         events.add((sums, _) -> {
             sums.addReleased(key, released);
             sums.addStandbyChange(key, standbyChange);
-            sums.addCount(key, stock);
+            sums.addCount(key, stock, recordedAtMs);
         });
         countPositions.put(key, events.size());
     }

@@ -3,14 +3,18 @@ package com.valmere.escrow.hub.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecountView;
+import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.StoreSliceView;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -79,13 +83,12 @@ class StockRecordTest {
     }
 
     @Test
-    void anImportSkipsCountedPairsAndStoresThatAreCutOff() {
+    void anImportSkipsCountedPairsAndUnknownStores() {
         long key = chain.addDeliveredItem(10);
-        chain.cutStore(second);
 
         assertThat(chain.importStock(1, key, 14).getAppliedCount()).isEqualTo(1);
         assertThat(chain.importStock(1, key, 99).getSkippedCount()).isEqualTo(1);
-        assertThat(chain.importStock(2, key, 5).getSkippedStoresList()).containsExactly(2);
+        assertThat(chain.importStock(4, key, 5).getSkippedStoresList()).containsExactly(4);
         assertThat(chain.importStock(1, key + 1, 5).getStatus()).isEqualTo(CommandResult.Status.STATUS_NOT_FOUND);
         chain.runUntilConverged();
 
@@ -143,6 +146,173 @@ class StockRecordTest {
         chain.healStore(second);
 
         assertThat(chain.stores).noneMatch(store -> store.sellFound(launch, 1) || store.sellFound(strict, 1));
+    }
+
+    @Test
+    void aCountInAPartitionDoesNotHideTheOverrunOfLaterSales() {
+        long key = importLocatedItem(30, 0);
+        chain.cutStore(first);
+        first.count(key, 20);
+        assertThat(first.spend(key, 20)).isTrue();
+        assertThat(chain.sellUnits(second, key, 5)).isTrue();
+
+        chain.healStore(first);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getQuantity)
+                .containsExactly(5L);
+    }
+
+    @Test
+    void aLaterDeliveryDoesNotCancelAFind() {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        assertThat(first.sellFound(key, 5)).isTrue();
+        first.credit(key, 24, true);
+
+        chain.runUntilConverged();
+
+        assertItem(key, 24, 0);
+    }
+
+    @Test
+    void aRecordThatFallsBelowZeroAfterACountInTheSameReportIsListed() {
+        long key = chain.addDeliveredItem(2, 100);
+        chain.cutStore(first);
+        first.count(key, 2);
+        assertThat(first.spend(key, 5)).isTrue();
+
+        chain.healStore(first);
+
+        assertThat(listRecounts()).extracting(RecountView::getStock).containsExactly(-3L);
+    }
+
+    @Test
+    void aCancellationThatAPartitionedStoreLimitedIsCompletedAtTheHeal() {
+        long key = importLocatedItem(1, 3);
+        chain.dropTraffic(first);
+        first.expireLease();
+        chain.expireSession(first);
+        long soldQuantity = 0;
+        while (chain.sellUnits(second, key, 1)) {
+            soldQuantity++;
+        }
+        assertThat(second.sellFound(key, 3 - soldQuantity)).isTrue();
+        chain.runUntilConverged();
+        assertThat(chain.getItem(key).getBalance()).isGreaterThan(1);
+
+        chain.healStore(first);
+
+        assertItem(key, 1, 0);
+        assertThat(second.getStock(key)).isZero();
+        assertThat(listRecounts()).isEmpty();
+    }
+
+    @Test
+    void aCorrectedCountReturnsTheUnlocatedStockThatItTook() throws IOException {
+        long key = chain.importItem(5_000);
+        chain.runUntilConverged();
+        first.count(key, 12_000, 1);
+        chain.runUntilConverged();
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        first.count(key, 12, 60_000);
+        chain.runUntilConverged();
+
+        assertItem(key, 5_000, 4_988);
+        assertThat(ModelChain.serialize(restored.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
+    @Test
+    void aLowerCountOnTheNextDayIsALoss() {
+        long key = chain.importItem(100);
+        chain.runUntilConverged();
+        first.count(key, 20, 1);
+        first.count(key, 15, 86_400_000);
+
+        chain.runUntilConverged();
+
+        assertItem(key, 95, 80);
+    }
+
+    @Test
+    void countsThatAddNoStockDoNotAllowFindsOfALaunch() {
+        long key = chain.addEvenlySplitItem(30);
+        assertThat(chain.sellUnits(first, key, 10)).isTrue();
+
+        count(first, key, 0);
+        count(second, key, 10);
+
+        assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
+    }
+
+    @Test
+    void nothingCanBeFoundOfAWithdrawnLaunch() {
+        long key = chain.addEvenlySplitItem(30);
+
+        chain.adjustStock(key, -30, "withdrawal");
+        chain.runUntilConverged();
+
+        assertItem(key, 0, 0);
+        assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
+    }
+
+    @Test
+    void aRepeatedImportKeepsWhatAPartitionedStoreHasReceivedAndSold() {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+        chain.importStock(1, key, 24);
+        first.credit(key, 50, true);
+        first.spend(key, 10);
+        chain.healStore(first);
+
+        chain.importStock(1, key, 24);
+        chain.runUntilConverged();
+
+        assertItem(key, 64, 0);
+        assertThat(first.getStock(key)).isEqualTo(64);
+        assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(64);
+    }
+
+    @Test
+    void anImportRowOfZeroClearsTheRecordOfARetiredStore() {
+        long key = chain.importItem(0);
+        chain.importStock(1, key, 10);
+        chain.importStock(2, key, 40);
+        chain.apply(LedgerCommand.newBuilder()
+                .setRetireStore(RetireStore.newBuilder().setStore(2)));
+        chain.runUntilConverged();
+        count(first, key, 50);
+
+        assertThat(chain.importStock(2, key, 5).getSkippedStoresList()).containsExactly(2);
+        chain.importStock(2, key, 0);
+        chain.runUntilConverged();
+
+        assertItem(key, 50, 0);
+    }
+
+    @Test
+    void anAdjustmentThatWouldSaturateTheBalanceIsRefused() {
+        long key = chain.importItem(0);
+        chain.adjustStock(key, 1L << 60, "first");
+
+        CommandResult result = chain.adjustStock(key, (1L << 60) + 1, "second");
+
+        assertThat(result.getStatus()).isEqualTo(CommandResult.Status.STATUS_CONFLICT);
+        assertItem(key, 1L << 60, 1L << 60);
+    }
+
+    private long importLocatedItem(long firstStock, long secondStock) {
+        long key = chain.importItem(0);
+        chain.importStock(1, key, firstStock);
+        chain.importStock(2, key, secondStock);
+        for (int round = 0; round < 10; round++) {
+            chain.runUntilConverged();
+        }
+        return key;
     }
 
     private void count(ModelStore store, long key, long stock) {

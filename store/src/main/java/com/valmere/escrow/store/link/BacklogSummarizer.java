@@ -150,6 +150,7 @@ public final class BacklogSummarizer {
             summaries.add(new Summary(header, sums));
             keyCount += sums.getKeyCount();
             mustSeal |= ReportBuilder.hasMaxActionCount(header)
+                    || sums.getObservationCount() >= ReportBuilder.MAX_OBSERVATION_COUNT
                     || (!mayFragment && sums.getKeyCount() >= settings.maxKeyCount());
         }
         if (!mustSeal && keyCount < MAX_REPORTS_PER_RANGE * settings.maxKeyCount()) {

@@ -11,6 +11,7 @@ import com.valmere.escrow.store.wire.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * in the background. When one report is full, all end there as partial reports, which bounds the memory.
  */
 final class ReportBuilder {
+    /** Counts and finds are not summed, so the number of keys does not bound them. */
+    static final int MAX_OBSERVATION_COUNT = 4_000;
 
     private static final int MAX_ACTION_COUNT = 2_000;
 
@@ -119,9 +122,14 @@ final class ReportBuilder {
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);
             case FOUND -> sums.addFound(key, quantity);
             case DELIVERED -> sums.markDelivered(key);
-            case COUNTED -> sums.addCount(key, quantity);
+            case COUNTED ->
+                sums.addCount(
+                        key,
+                        quantity,
+                        LogReader.createStamp(Objects.requireNonNull(lastRecord))
+                                .getRecordedAtMs());
         }
-        isFull |= sums.getKeyCount() >= maxKeyCount;
+        isFull |= sums.getKeyCount() >= maxKeyCount || sums.getObservationCount() >= MAX_OBSERVATION_COUNT;
     }
 
     /** Returns the section of {@code shard}, if it lacks the current record. */

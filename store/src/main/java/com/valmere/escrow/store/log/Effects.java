@@ -62,7 +62,8 @@ public final class Effects {
             case RETURN -> addReturn(sink, outcome);
             case DELIVERY -> {
                 creditLines(sink, outcome, request);
-                if (hasStockRecords(outcome)) {
+                // A transfer adds no stock to the chain, so a flash sale's item remains one.
+                if (hasStockRecords(outcome) && !request.getIsTransfer()) {
                     addLines(sink, Sum.DELIVERED, request);
                 }
             }
@@ -84,10 +85,13 @@ public final class Effects {
         KeyQuantities found = outcome.getFound();
         // Found units come from neither the slice nor the stock record, so they offset the debit of the lines.
         for (int i = 0; i < found.getKeysCount(); i++) {
-            sink.addEffect(Sum.FOUND, found.getKeys(i), found.getQuantities(i));
             sink.addEffect(Sum.SPENT_STOCK, found.getKeys(i), -found.getQuantities(i));
         }
         debitLines(sink, outcome);
+        // The shard compares a find with the stock record that the rest of its sale leaves.
+        for (int i = 0; i < found.getKeysCount(); i++) {
+            sink.addEffect(Sum.FOUND, found.getKeys(i), found.getQuantities(i));
+        }
         addEffect(sink, Sum.SPENT, sale.getAccountKey(), sale.getRedeemPoints() - outcome.getOverdraft());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), outcome.getOverdraft());
         addEffect(sink, Sum.CREDITED, sale.getAccountKey(), sale.getEarnPoints());

@@ -39,7 +39,8 @@ final class ConvergenceCheck {
         Map<Key, Long> balances = new LinkedHashMap<>(chain.operator.getHubCredits());
         for (TillOperation operation : history.findOperations(TillOperation::isAccepted)) {
             if (operation.type == OperationKind.ACCOUNT_SIGNUP) {
-                balances.putIfAbsent(Key.ofAccount((String) operation.body.get("account")), 0L);
+                // An accepted signup precedes every import of its account, which is then skipped.
+                balances.put(Key.ofAccount((String) operation.body.get("account")), 0L);
             } else if (operation.type == OperationKind.GIFT_CARD_ISSUE) {
                 balances.put(Key.ofGiftCard(operation.getText("code")), 0L);
             }

@@ -26,14 +26,14 @@ class StockApiTest extends ChainFixture {
     }
 
     @Test
-    void importLocatesStockOnceAndSkipsAPartitionedStore() {
+    void importLocatesStockOnceEvenAtAPartitionedStore() {
         SimulatedNetwork.Cut cut = partitionStore(3);
         List<Map<String, ?>> rows = List.of(createRow(1, "apple", 40), createRow(1, UPC_E, 12), createRow(3, UPC_A, 5));
 
-        assertThat(importStock(rows)).isEqualTo(new ImportCounts(2, 0, 0, 0, List.of(3)));
+        assertThat(importStock(rows)).isEqualTo(new ImportCounts(3, 0, 0, 0, List.of()));
         cut.heal();
         simulator.runFor(SETTLE_TIME_MS);
-        assertThat(importStock(rows)).isEqualTo(new ImportCounts(1, 2, 0, 0, List.of()));
+        assertThat(importStock(rows)).isEqualTo(new ImportCounts(0, 3, 0, 0, List.of()));
 
         JsonNode apple = callHub("GET", "/v1/items/apple", null);
         assertThat(apple.get("on_hand").asLong()).isEqualTo(9_000);

@@ -24,7 +24,7 @@ class StockImportTest {
     private Path directory;
 
     @Test
-    void importSkipsAPartitionedStoreAndCompletesWhenRepeated(TestChain chain) throws IOException {
+    void importIncludesAPartitionedStoreAndIsSkippedWhenRepeated(TestChain chain) throws IOException {
         String sku = chain.createItem(0);
         String rows = "store,sku,stock\n1,SKU,24\n2,SKU,10\n".replace("SKU", sku);
         assertThat(chain.runCommand("import", "stock", writeFile(rows + "1,absent,1\n"))
@@ -39,8 +39,7 @@ class StockImportTest {
                         .asString())
                 .isEqualTo("partitioned"));
 
-        assertThat(chain.runCommand("import", "stock", writeFile(rows)).requireFailure(1))
-                .contains("store 2: not connected");
+        chain.runCommand("import", "stock", writeFile(rows)).requireSuccess();
 
         assertThat(chain.createTill(1)
                         .getApi()
@@ -51,7 +50,7 @@ class StockImportTest {
         chain.reconnectStore(2);
         JsonNode report =
                 chain.runCommand("import", "stock", "--json", writeFile(rows)).parseJson();
-        assertThat(ImportCounts.ofJson(report)).isEqualTo(new ImportCounts(1, 1, 0, 0, List.of()));
+        assertThat(ImportCounts.ofJson(report)).isEqualTo(new ImportCounts(0, 2, 0, 0, List.of()));
         assertThat(chain.getHubs().getItem(sku).onHand()).isEqualTo(34);
         Path export = directory.resolve("export.csv");
         chain.runCommand("export", "stock", export).requireSuccess();

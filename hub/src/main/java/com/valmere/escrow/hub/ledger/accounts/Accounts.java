@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.hub.wire.IntentOrigin;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -87,13 +88,14 @@ public final class Accounts {
         announceAllowance(escrow, oldAllowance);
     }
 
-    /** Applies each account's first import row, and skips any later one. */
+    /** Creates the accounts that do not exist. A parked account does not exist yet, and keeps its points. */
     public CommandResult.Builder importAccounts(ImportAccounts command) {
         int appliedCount = 0;
         long totalPoints = 0;
         for (int row = 0; row < command.getKeysCount(); row++) {
+            boolean exists = isRegistered(command.getKeys(row));
             Escrow account = registerKey(command.getKeys(row));
-            if (account.hasFlag(Escrow.Flag.IMPORTED)) {
+            if (settings.isAtLeast(FormatVersion.V3) ? exists : account.hasFlag(Escrow.Flag.IMPORTED)) {
                 continue;
             }
             account.setImported(command.getPoints(row));
@@ -145,8 +147,7 @@ public final class Accounts {
 
     /** Creates the intent's account or gift card, and returns false if it exists. */
     private boolean createIfAbsent(Intent intent, Session session) {
-        Escrow existing = table.find(intent.getKey());
-        if (existing != null && !existing.hasFlag(Escrow.Flag.PARKED)) {
+        if (isRegistered(intent.getKey())) {
             return false;
         }
         addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
@@ -156,6 +157,11 @@ public final class Accounts {
                     IntentOrigin.newBuilder().setStore(session.getStore()).build());
         }
         return true;
+    }
+
+    private boolean isRegistered(long key) {
+        Escrow existing = table.find(key);
+        return existing != null && !existing.hasFlag(Escrow.Flag.PARKED);
     }
 
     /** Rebuilds what the restored table implies. */

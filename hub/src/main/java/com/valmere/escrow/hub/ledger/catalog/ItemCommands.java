@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
+import com.valmere.escrow.protocol.FormatVersion;
 
 /** The commands that create and edit items. */
 public record ItemCommands(
@@ -33,11 +34,11 @@ public record ItemCommands(
         Settings settings,
         LedgerClock clock) {
 
-    /** Applies each item's first import row, and takes at most the name from a later one. */
+    /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
-            if (item != null && !item.hasFlag(Escrow.Flag.IMPORTED) && !canTakeUnit(item, row.getUnit())) {
+            if (item != null && acceptsImportRow(item) && !canTakeUnit(item, row.getUnit())) {
                 return Results.ofConflict("item " + row.getSku() + " exists with another unit, which cannot change");
             }
         }
@@ -55,7 +56,7 @@ public record ItemCommands(
                         .setName(row.getName())
                         .setUnit(row.getUnit())
                         .build());
-            } else if (item.hasFlag(Escrow.Flag.IMPORTED)) {
+            } else if (!acceptsImportRow(item)) {
                 updatedCount += updatesNames && updateName(item, row, fencingToken) ? 1 : 0;
                 differingCount += differsFromRow(item, row) ? 1 : 0;
                 continue;
@@ -74,6 +75,12 @@ public record ItemCommands(
         return Results.ofImport(command.getRowsCount() - updatedCount, appliedCount)
                 .setUpdatedCount(updatedCount)
                 .setDifferingCount(differingCount);
+    }
+
+    /** The row's stock would count twice for an item that has quantities, and its unit would change their meaning. */
+    private boolean acceptsImportRow(Item item) {
+        return !item.hasFlag(Escrow.Flag.IMPORTED)
+                && !(settings.isAtLeast(FormatVersion.V3) && item.hasRecordedQuantities());
     }
 
     /** Returns whether the name changed. It does not if the row has none, or if a later request has written it. */
@@ -169,7 +176,17 @@ public record ItemCommands(
             catalog.publishItems(item.getIndex());
         } else if (command.hasUnit()
                 && command.getUnit() != catalog.getLabel(item).getUnit()) {
-            return Results.ofConflict("unit cannot change, because every recorded quantity is in that unit");
+            if (!settings.isAtLeast(FormatVersion.V3)
+                    || !acceptsImportRow(item)
+                    || !canTakeUnit(item, command.getUnit())) {
+                return Results.ofConflict("unit cannot change, because every recorded quantity is in that unit");
+            }
+            // After a restore, the item was recreated without its unit.
+            Item unitlessItem = item;
+            ItemLabel label = catalog.getLabel(item).toBuilder()
+                    .setUnit(command.getUnit())
+                    .build();
+            foundLimits.publishAfter(item, () -> catalog.setLabel(unitlessItem, label));
         }
         updateFields(item, command, fencingToken);
         watchedKeys.touchIfNeeded(item);

@@ -56,7 +56,7 @@ public final class Restores {
     /** The current command must be the first since the backup, whose actions have ids below {@code nextActionId}. */
     public void recordRestore(long nextActionId, boolean isVersion1) {
         // A store that still replays an earlier restore has charges from as early as that backup.
-        if (sessions.getAll().stream().noneMatch(session -> !session.isRetired() && isReplaying(session.getStore()))) {
+        if (!isAnyStoreReplaying()) {
             backupTimeMs = clock.getPreviousWallTimeMs();
             isBackupVersion1 = isVersion1;
         }
@@ -137,6 +137,10 @@ public final class Restores {
                 .setState(State.STATE_IN_DOUBT)
                 .setDetail(DETAIL)
                 .build();
+    }
+
+    public boolean isAnyStoreReplaying() {
+        return sessions.getAll().stream().anyMatch(session -> !session.isRetired() && isReplaying(session.getStore()));
     }
 
     public boolean isReplaying(int store) {

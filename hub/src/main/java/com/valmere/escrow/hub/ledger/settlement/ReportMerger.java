@@ -72,6 +72,9 @@ public record ReportMerger(
             return Results.ofOk();
         }
         Optional<String> defect = ReportValidator.findDefect(report, session, table);
+        if (defect.isEmpty() && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+            defect = ReportValidator.findObservationDefect(report, table);
+        }
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
         }
@@ -202,6 +205,9 @@ public record ReportMerger(
         }
         parts.counts().foundLimits().catchUp(session);
         claimedKeys.forEach(key -> settlement.openClaimIfInDeficit(table.get(key), session));
+        if (isNewEpoch) {
+            parts.counts().adjustments().retryDeferredCancellations(session);
+        }
 
         if (session.hasOpenClaims()) {
             applier.forEachDebit((key, quantity) -> settlement.addSpending(key, session, quantity));

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,6 +31,17 @@ final class ReportValidator implements Consumer<KeySum> {
     static Optional<String> findDefect(Report report, Session session, EscrowTable table) {
         ReportValidator validator = new ReportValidator(table);
         validator.checkReport(report, session);
+        return Optional.ofNullable(validator.firstDefect);
+    }
+
+    /** Describes the first invalid count or find of {@code report}. A shard below version 3 does not read them. */
+    static Optional<String> findObservationDefect(Report report, EscrowTable table) {
+        ReportValidator validator = new ReportValidator(table);
+        for (StockObservation observation : report.getSums().getObservationsList()) {
+            long quantity = observation.getQuantity();
+            validator.requireQuantity("observation quantity", observation.getIsCount() ? Math.abs(quantity) : quantity);
+            validator.requireQuantity("prior_stock_change", Math.abs(observation.getPriorStockChange()));
+        }
         return Optional.ofNullable(validator.firstDefect);
     }
 

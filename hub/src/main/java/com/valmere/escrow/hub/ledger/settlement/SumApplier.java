@@ -126,7 +126,10 @@ public final class SumApplier {
         if (sold > 0 && !isBacklog) {
             parts.sellOutDetector().addRecentSales(item, sold);
         }
-        return sum.isCarried ? sum.retained + parts.counts().applyStockSums(item, session, sum) : 0;
+        if (!sum.isCarried) {
+            return 0;
+        }
+        return sum.retained + parts.counts().applyStockSums(item, session, sum, isBacklog, debits);
     }
 
     private void refillItem(Item item, KeySum sum, long received, boolean isLastReport) {

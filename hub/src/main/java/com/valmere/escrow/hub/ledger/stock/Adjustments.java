@@ -9,7 +9,9 @@ import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
@@ -21,12 +23,13 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.FormatVersion;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +38,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A removal waits until the grant rule would allow it or no live store holds a slice, so that no connected store can
  * sell what it removes. It records a physical loss, so it applies even if that leaves partitioned stores' slices
- * unbacked. The cancellation of a find is only an inference, so it is reduced to what the grant rule allows.
+ * unbacked. The cancellation of a find is only an inference, so what the grant rule does not allow is deferred until a
+ * store that holds the item reconnects.
  */
 public final class Adjustments {
+    /** Leaves room for stores' deliveries below {@link Quantities#LIMIT}, at which totals saturate. */
+    private static final long MAX_ADJUSTED_TOTAL = Quantities.LIMIT / 2;
+
     private static final String COUNT_REASON = "count";
     private static final String CANCELLED_FIND_REASON = "found_cancelled";
 
@@ -48,6 +55,8 @@ public final class Adjustments {
     private final Grants grants;
     private final WatchedKeys watchedKeys;
     private final Records records;
+    private final Restores restores;
+    private final Settings settings;
     private final LedgerClock clock;
     private final RecordTable<AdjustmentRecord> decidedAdjustments;
     private final Long2ObjectSortedMap<ArrayDeque<Adjustment>> waitingRemovals = new Long2ObjectAVLTreeMap<>();
@@ -59,6 +68,8 @@ public final class Adjustments {
             FoundLimitPublisher foundLimits,
             WatchedKeys watchedKeys,
             Records records,
+            Restores restores,
+            Settings settings,
             LedgerClock clock) {
         this.catalog = catalog;
         this.refills = refills;
@@ -67,6 +78,8 @@ public final class Adjustments {
         this.grants = refills.grants();
         this.watchedKeys = watchedKeys;
         this.records = records;
+        this.restores = restores;
+        this.settings = settings;
         this.clock = clock;
         this.decidedAdjustments = new RecordTable<>(records.file, "adjustments", AdjustmentRecord.parser());
     }
@@ -89,6 +102,10 @@ public final class Adjustments {
                     ? Results.of(earlier.getStatus()).setIsReplayed(true)
                     : Results.of(Status.STATUS_IDEMPOTENCY_CONFLICT);
         }
+        if (exceedsMaxTotal(item, adjustment.getQuantity())) {
+            return Results.ofConflict("quantity " + adjustment.getQuantity()
+                    + " would take the item's balance or adjusted total beyond " + MAX_ADJUSTED_TOTAL);
+        }
         if (adjustment.getQuantity() >= 0) {
             addStock(item, adjustment);
         } else {
@@ -96,8 +113,13 @@ public final class Adjustments {
             advanceRemovals(item);
         }
         watchedKeys.markForReview(item);
-        return Results.of(
-                Objects.requireNonNull(findRecord(item.getKey(), adjustment)).getStatus());
+        AdjustmentRecord record = findRecord(item.getKey(), adjustment);
+        return Results.of(record == null ? Status.STATUS_INSUFFICIENT_STOCK : record.getStatus());
+    }
+
+    private boolean exceedsMaxTotal(Item item, long quantity) {
+        long total = quantity > 0 ? Math.max(item.getBalance(), item.getAdjusted()) : -item.getAdjusted();
+        return settings.isAtLeast(FormatVersion.V3) && Math.abs(quantity) > MAX_ADJUSTED_TOTAL - total;
     }
 
     /** Changes the balance for a store's count. A decrease waits like any removal, and removes at most what is on hand. */
@@ -112,6 +134,56 @@ public final class Adjustments {
     /** Removes found units from the balance, to the extent that the ledger already included them. */
     void cancelFind(Item item, Session session, long quantity) {
         queueRemoval(item, createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity));
+    }
+
+    /** Removes {@code quantity} found units that the ledger included at the find's log position. */
+    void cancelAccountedFind(Item item, Session session, long quantity) {
+        if (quantity > 0) {
+            Adjustment removal = createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity);
+            queueRemoval(item, removal.toBuilder().setIsAccounted(true).build());
+        }
+    }
+
+    /** Queues the deferred cancellations again that the slices of the {@code reconnected} store may have limited. */
+    public void retryDeferredCancellations(Session reconnected) {
+        stockRecords.forEachDeferredFind((item, found) -> {
+            if (item.isCarriedBy(reconnected) || reconnected.holdsSlice(item)) {
+                Session session = grants.sessions().get(found.getStore());
+                stockRecords.addDeferredFind(item, session, -found.getDeferred());
+                cancelAccountedFind(item, session, found.getDeferred());
+            }
+        });
+    }
+
+    /** Applies a count's decrease without waiting, and even below zero. The caller must claim the overrun. */
+    void applyCountDecreaseNow(Item item, Session session, long quantity) {
+        applyAdjustment(item, createStoreAdjustment(item, session, COUNT_REASON, -quantity));
+        watchedKeys.markForReview(item);
+    }
+
+    /** Returns the store's found units that have yet to be cancelled. */
+    long getPendingCancellation(Item item, Session session) {
+        return Quantities.add(
+                stockRecords.getFoundStock(item, session).getDeferred(),
+                sumWaitingRemovals(
+                        item, removal -> isFindCancellation(removal) && removal.getStore() == session.getStore()));
+    }
+
+    /** Returns the item's balance, less the waiting removals of all stores and the deferred one of {@code session}. */
+    long getSettledBalance(Item item, Session session) {
+        return item.getBalance()
+                - sumWaitingRemovals(item, removal -> removal.getStore() != 0)
+                - stockRecords.getFoundStock(item, session).getDeferred();
+    }
+
+    private long sumWaitingRemovals(Item item, Predicate<Adjustment> filter) {
+        ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
+        return removals == null
+                ? 0
+                : removals.stream()
+                        .filter(filter)
+                        .mapToLong(removal -> -removal.getQuantity())
+                        .reduce(0, Quantities::add);
     }
 
     /** A count states the store's stock, so it replaces the cancellations that still wait. */
@@ -153,7 +225,10 @@ public final class Adjustments {
     /** Returns false if the removal must wait. */
     private boolean tryRemoval(Item item, Adjustment removal) {
         if (removal.getStore() == 0 && -removal.getQuantity() > item.getBalance()) {
-            setStatus(item.getKey(), removal, Status.STATUS_INSUFFICIENT_STOCK);
+            // A restored ledger lacks the stores' deliveries until their resync, so its refusal must not be final.
+            if (!settings.isAtLeast(FormatVersion.V3) || !restores.isAnyStoreReplaying()) {
+                setStatus(item.getKey(), removal, Status.STATUS_INSUFFICIENT_STOCK);
+            }
             return true;
         }
         if (isFindCancellation(removal)) {
@@ -172,17 +247,26 @@ public final class Adjustments {
 
     private boolean tryFindCancellation(Item item, Adjustment removal) {
         Session session = grants.sessions().get(removal.getStore());
-        long accounted = Math.max(0, item.getStock(session)) + Math.max(0, getSettledUnlocated(item));
+        long accounted = removal.getIsAccounted()
+                ? -removal.getQuantity()
+                : Math.max(0, item.getStock(session)) + Math.max(0, getSettledUnlocated(item));
         long requested = Math.clamp(Math.min(accounted, item.getBalance()), 0, -removal.getQuantity());
         if (requested > 0 && recallForRemoval(item, requested)) {
             return false;
         }
         long quantity = limitToGrantRule(item, requested);
         if (quantity > 0) {
-            applyAdjustment(item, removal.toBuilder().setQuantity(-quantity).build());
+            applyAdjustment(item, createStoreAdjustment(item, session, CANCELLED_FIND_REASON, -quantity));
             stockRecords.correctRecord(item, session, -quantity);
         }
-        stockRecords.addKeptFind(item, session, -removal.getQuantity() - quantity);
+        long deferred = removal.getIsAccounted() ? requested - quantity : 0;
+        if (deferred > 0) {
+            stockRecords.addDeferredFind(item, session, deferred);
+        }
+        stockRecords.addKeptFind(item, session, -removal.getQuantity() - quantity - deferred);
+        if (removal.getIsAccounted()) {
+            stockRecords.listIfNegative(item, session, getSettledUnlocated(item));
+        }
         return true;
     }
 
@@ -238,7 +322,12 @@ public final class Adjustments {
 
     private void applyAdjustment(Item item, Adjustment adjustment) {
         item.addBalance(adjustment.getQuantity(), clock.getElapsedMs());
-        foundLimits.publishAfter(item, () -> item.addAdjusted(adjustment.getQuantity()));
+        foundLimits.publishAfter(item, () -> {
+            item.addAdjusted(adjustment.getQuantity());
+            if (adjustment.getQuantity() != 0 && settings.isAtLeast(FormatVersion.V3)) {
+                item.setFlag(Escrow.Flag.ADJUSTED, true);
+            }
+        });
         records.addFeedEntry(FeedEntry.newBuilder().setAdjustment(adjustment));
         if (adjustment.getStore() == 0) {
             setStatus(item.getKey(), adjustment, Status.STATUS_CREATED);

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.catalog.Catalog;
 import com.valmere.escrow.hub.ledger.catalog.FoundLimitPublisher;
 import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -15,9 +16,13 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportStock;
+import com.valmere.escrow.hub.wire.RecentCount;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,6 +31,8 @@ import java.util.List;
  *
  * <p>An increase comes out of positive unlocated stock first, so that locating an imported item creates nothing. A
  * decrease first cancels negative unlocated stock, so that a loss is not deducted twice. The rest changes the balance.
+ * Each count and find is evaluated against the record and the balance at its position in the store's log, so its effect
+ * does not depend on how the log is split into reports.
  */
 public record Counts(
         Sessions sessions,
@@ -35,17 +42,107 @@ public record Counts(
         Refills refills,
         FoundLimitPublisher foundLimits,
         WatchedKeys watchedKeys,
+        RecentCounts recentCounts,
         Records records,
+        Settings settings,
         LedgerClock clock) {
-    /** Applies a report's changes of the store's record, after its changes of the balance. Returns what a count added to the record. */
-    public long applyStockSums(Item item, Session session, KeySum sum) {
+    /**
+     * Applies a report's changes of the store's record, after its changes of the balance. Returns what counts added to
+     * the record.
+     *
+     * @param debits receives the key and the quantity of each decrease that may have caused an overrun
+     */
+    public long applyStockSums(Item item, Session session, KeySum sum, boolean isBacklog, LongList debits) {
+        if (!settings.isAtLeast(FormatVersion.V3)) {
+            return applyVersion2Sums(item, session, sum);
+        }
+        long stockWithoutCounts = item.addStock(session, sum.stockChange);
+        if (sum.isDelivered) {
+            markStockedByStore(item);
+        }
+        long released = sum.released;
+        for (StockObservation observation : sum.listObservations()) {
+            long laterChange = sum.stockChange - observation.getPriorStockChange();
+            if (!observation.getIsCount()) {
+                applyFind(item, session, observation.getQuantity(), laterChange);
+                continue;
+            }
+            long balanceChange = applyCountToRecord(item, session, observation, laterChange);
+            long debit =
+                    isBacklog && balanceChange < 0 ? getImmediateDecrease(item, session, -balanceChange, released) : 0;
+            if (debit > 0) {
+                adjustments.applyCountDecreaseNow(item, session, debit);
+                released = Math.max(0, released - debit);
+                debits.add(item.getKey());
+                debits.add(debit);
+            }
+            adjustments.applyCount(item, session, balanceChange + debit);
+        }
+        long stock = item.getStock(session);
+        if (stock < 0) {
+            stockRecords.listIfNegative(item, session, adjustments.getSettledUnlocated(item));
+        }
+        return Math.max(0, stock - stockWithoutCounts);
+    }
+
+    /** Cancels the found units that the ledger included before the {@code laterChange} of the record, and keeps the rest. */
+    private void applyFind(Item item, Session session, long quantity, long laterChange) {
+        long record = item.getStock(session) - laterChange - adjustments.getPendingCancellation(item, session);
+        long accounted = Quantities.add(Math.max(0, record), Math.max(0, adjustments.getSettledUnlocated(item)));
+        long balance = adjustments.getSettledBalance(item, session) - laterChange;
+        long cancelled = Math.clamp(Math.min(accounted, balance), 0, quantity);
+        stockRecords.addBookedFind(item, session, quantity);
+        stockRecords.addKeptFind(item, session, quantity - cancelled);
+        adjustments.cancelAccountedFind(item, session, cancelled);
+    }
+
+    /**
+     * Sets the record to the count plus its {@code laterChange}. Returns the change of the balance, which includes the
+     * store's pending cancellations of finds.
+     */
+    private long applyCountToRecord(Item item, Session session, StockObservation count, long laterChange) {
+        long cancellation = adjustments.getPendingCancellation(item, session);
+        long record = Quantities.add(item.getStock(session) - laterChange, -cancellation);
+        long onHand = Math.max(0, adjustments.getSettledBalance(item, session) - laterChange);
+        RecentCount corrected = recentCounts.takeCorrectedCount(item, session, record, count.getRecordedAtMs());
+        long recordChange = Quantities.add(count.getQuantity(), -record);
+        // A correction first undoes the corrected count's change of the balance, and then that of unlocated stock.
+        long undone = clampTowardZero(-recordChange, corrected.getRecordChange());
+        long undoneInBalance = clampTowardZero(undone, corrected.getBalanceChange());
+        long unlocated = Quantities.add(adjustments.getSettledUnlocated(item), undone - undoneInBalance);
+        long balanceChange = Math.max(getBalanceChange(recordChange + undone, unlocated) - undoneInBalance, -onHand);
+        recentCounts.addCount(RecentCount.newBuilder()
+                .setStore(session.getStore())
+                .setItemIndex(item.getIndex())
+                .setRecordedAtMs(count.getRecordedAtMs())
+                .setStock(count.getQuantity())
+                .setRecordChange(Quantities.add(corrected.getRecordChange(), recordChange))
+                .setBalanceChange(Quantities.add(corrected.getBalanceChange(), balanceChange))
+                .build());
+        // Locating units, or counting an empty shelf, does not stock a flash sale's item.
+        beginCount(item, session, balanceChange > 0 && count.getQuantity() > 0, 0);
+        item.addStock(session, recordChange - cancellation);
+        return Quantities.add(balanceChange, -cancellation);
+    }
+
+    /**
+     * Returns the part of a partitioned store's {@code decrease} that must not wait. A waiting removal stops at a balance
+     * of zero, which would hide the overrun of the store's later sales.
+     */
+    private long getImmediateDecrease(Item item, Session session, long decrease, long released) {
+        return decrease > adjustments.getSettledBalance(item, session) ? decrease : Math.min(decrease, released);
+    }
+
+    /** Evaluates only the last count and the finds after it, at the end of the report. */
+    private long applyVersion2Sums(Item item, Session session, KeySum sum) {
         stockRecords.addReportedChange(item, session, sum.stockChange);
         if (sum.isDelivered) {
             markStockedByStore(item);
         }
         long change = sum.isCounted ? sum.countedStock - item.getStock(session) : 0;
         if (sum.isCounted) {
-            long balanceChange = beginCount(item, session, change, sum.found - sum.uncountedFound);
+            beginCount(item, session, change > 0, sum.found - sum.uncountedFound);
+            long balanceChange = getBalanceChange(change, adjustments.getSettledUnlocated(item));
             item.addStock(session, change);
             adjustments.applyCount(item, session, balanceChange);
         }
@@ -73,7 +170,10 @@ public record Counts(
         long totalNewStock = 0;
         for (int row = 0; row < items.size(); row++) {
             Session session = sessions.find(command.getStores(row));
-            if (session == null || !session.acceptsGrants() || !session.hasStockRecords()) {
+            if (session != null && clearsRetiredRecord(session, command.getQuantities(row))) {
+                totalNewStock = Quantities.add(totalNewStock, importRow(items.get(row), session, 0));
+                appliedCount++;
+            } else if (session == null || !acceptsImport(session)) {
                 skippedStores.add(command.getStores(row));
             } else if (items.get(row).isCountedBy(session)) {
                 countedBeforeCount++;
@@ -87,36 +187,59 @@ public record Counts(
         return Results.ofImport(appliedCount + countedBeforeCount, appliedCount).addAllSkippedStores(skippedStores);
     }
 
+    /** A row that waited for a partitioned store would overwrite what that store has received and sold meanwhile. */
+    private boolean acceptsImport(Session session) {
+        if (!settings.isAtLeast(FormatVersion.V3)) {
+            return session.acceptsGrants() && session.hasStockRecords();
+        }
+        // A store that has never connected gets all its records with its first reply.
+        return !session.isRetiring() && (session.hasStockRecords() || session.getEpoch() == 0);
+    }
+
+    /** A retired store cannot count, so only an import can clear its records. */
+    private boolean clearsRetiredRecord(Session session, long quantity) {
+        return settings.isAtLeast(FormatVersion.V3) && session.isRetired() && quantity == 0;
+    }
+
     /**
      * Returns the new stock. It counts as imported, because a feed entry for each of 65 million rows would be kept
      * permanently.
      */
     private long importRow(Item item, Session session, long quantity) {
         long change = quantity - item.getStock(session);
-        long balanceChange = beginCount(item, session, change, 0);
+        beginCount(item, session, change > 0 && (quantity > 0 || !settings.isAtLeast(FormatVersion.V3)), 0);
+        long balanceChange = getBalanceChange(change, adjustments.getSettledUnlocated(item));
         stockRecords.correctRecord(item, session, change);
         long newStock = Math.max(0, balanceChange);
         item.addImported(newStock);
         item.addBalance(newStock, clock.getElapsedMs());
         adjustments.applyCount(item, session, balanceChange - newStock);
         watchedKeys.touchIfNeeded(item);
-        refills.grantOwnGoods(item, session, change);
+        if (session.acceptsGrants()) {
+            refills.grantOwnGoods(item, session, change);
+        }
         return newStock;
     }
 
-    /**
-     * Runs the steps of a count that precede the change of the stock record. Returns the count's effect on the balance.
-     */
-    private long beginCount(Item item, Session session, long change, long unrecordedFound) {
-        if (change > 0) {
+    /** Runs the steps of a count that precede the change of the stock record. */
+    private void beginCount(Item item, Session session, boolean stocksItem, long unrecordedFound) {
+        if (stocksItem) {
             markStockedByStore(item);
         }
         refills.rebalancer().markRestocked(item);
         refills.requestPassIfPlanned(item);
         adjustments.dropFindCancellations(item, session);
         stockRecords.finishCount(item, session, unrecordedFound);
-        long unlocated = adjustments.getSettledUnlocated(item);
-        return change - Math.clamp(unlocated, Math.min(0, change), Math.max(0, change));
+    }
+
+    /** Returns the part of a count's {@code change} of the record that {@code unlocated} does not absorb. */
+    private static long getBalanceChange(long change, long unlocated) {
+        return change - clampTowardZero(unlocated, change);
+    }
+
+    /** Clamps {@code value} to the range between 0 and {@code bound}, which may be negative. */
+    private static long clampTowardZero(long value, long bound) {
+        return Math.clamp(value, Math.min(0, bound), Math.max(0, bound));
     }
 
     private void markStockedByStore(Item item) {

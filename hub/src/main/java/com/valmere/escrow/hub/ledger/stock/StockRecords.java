@@ -8,6 +8,9 @@ import com.valmere.escrow.hub.wire.FoundStockImage;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.function.BiConsumer;
 
 /**
  * Keeps each store's stock records and found stock equal to the store's own copy, and lists the records that need a
@@ -17,6 +20,8 @@ public final class StockRecords {
     private final EscrowTable table;
     /** Keyed by the store in the high half and the item's index in the low half. */
     private final Long2ObjectSortedMap<FoundStockImage> foundStock = new Long2ObjectAVLTreeMap<>();
+    /** The keys of the entries of {@link #foundStock} that have a deferred cancellation. Derived. */
+    private final LongSortedSet deferredPairKeys = new LongAVLTreeSet();
 
     public StockRecords(EscrowTable table) {
         this.table = table;
@@ -24,9 +29,8 @@ public final class StockRecords {
 
     /** Applies a change that the store has reported. */
     void addReportedChange(Item item, Session session, long stockChange) {
-        if (item.addStock(session, stockChange) < 0 && item.getUnlocated() <= 0) {
-            session.getRecountItems().set(item.getIndex());
-        }
+        item.addStock(session, stockChange);
+        listIfNegative(item, session, item.getUnlocated());
     }
 
     /** Applies a change that the store does not know, and sends it to the store. */
@@ -70,11 +74,40 @@ public final class StockRecords {
         }
     }
 
+    /** Records found units whose cancellation waits for a partitioned store. A negative quantity ends the wait. */
+    void addDeferredFind(Item item, Session session, long quantity) {
+        FoundStockImage found = getFoundStock(item, session);
+        putFoundStock(
+                item,
+                session,
+                found.toBuilder()
+                        .setKept(Quantities.add(found.getKept(), quantity))
+                        .setDeferred(Quantities.add(found.getDeferred(), quantity)));
+        session.getRecountItems()
+                .set(item.getIndex(), getFoundStock(item, session).getKept() > 0);
+    }
+
+    /** Passes each item with a deferred cancellation, and the found stock that has it. */
+    void forEachDeferredFind(BiConsumer<Item, FoundStockImage> consumer) {
+        for (long pairKey : deferredPairKeys.toLongArray()) {
+            FoundStockImage found = foundStock.get(pairKey);
+            consumer.accept(table.getItem(found.getItemIndex()), found);
+        }
+    }
+
+    /** Lists the record for a recount if it is below zero although {@code unlocated} has no units. */
+    void listIfNegative(Item item, Session session, long unlocated) {
+        if (item.getStock(session) < 0 && unlocated <= 0) {
+            session.getRecountItems().set(item.getIndex());
+        }
+    }
+
     /** Renews the store's found limit, also by {@code unrecordedFound} units that it booked just before the count. */
     void finishCount(Item item, Session session, long unrecordedFound) {
         long booked = Quantities.add(getFoundStock(item, session).getBooked(), unrecordedFound);
         if (booked > 0) {
             foundStock.remove(getPairKey(session.getStore(), item.getIndex()));
+            deferredPairKeys.remove(getPairKey(session.getStore(), item.getIndex()));
             sendCorrection(item, session, 0, -booked);
         }
         item.markCountedBy(session);
@@ -94,10 +127,16 @@ public final class StockRecords {
     }
 
     private void putFoundStock(FoundStockImage found) {
-        foundStock.put(getPairKey(found.getStore(), found.getItemIndex()), found);
+        long pairKey = getPairKey(found.getStore(), found.getItemIndex());
+        foundStock.put(pairKey, found);
+        if (found.getDeferred() > 0) {
+            deferredPairKeys.add(pairKey);
+        } else {
+            deferredPairKeys.remove(pairKey);
+        }
     }
 
-    private static long getPairKey(int store, int itemIndex) {
+    static long getPairKey(int store, int itemIndex) {
         return (long) store << 32 | itemIndex;
     }
 

@@ -24,6 +24,7 @@ public sealed class Escrow permits Item {
 
     private static final long[] NO_PAGE = {};
     private static final int FLAG_BIT_COUNT = 8;
+    private static final long FLAG_MASK = 1L << 63 | (1 << FLAG_BIT_COUNT) - 1;
     private static final long PEAK_WINDOW_MS = 7 * 24 * 3_600_000L;
 
     /** A boolean property of a key. The bits are part of the snapshot format. */
@@ -40,14 +41,16 @@ public sealed class Escrow permits Item {
         BLOCKED(16),
         /** The item is counted in grams. */
         WEIGHED(32),
-        /** A store has received a delivery of the item, or counted it. */
+        /** A store has received a delivery of the item other than a transfer, or has counted new stock of it. */
         STOCKED_BY_STORE(64),
         /** A faulty store has driven a total to {@link Quantities#LIMIT}, so it may differ from the sum of the cells. */
-        SATURATED(128);
+        SATURATED(128),
+        /** An adjustment has changed the item's balance, even if the adjustments now sum to 0. Set from version 3 on. */
+        ADJUSTED(1L << 63);
 
-        private final int bit;
+        private final long bit;
 
-        Flag(int bit) {
+        Flag(long bit) {
             this.bit = bit;
         }
     }
@@ -87,9 +90,9 @@ public sealed class Escrow permits Item {
         long balance = Quantities.add(oldBalance, quantity);
         set(BALANCE, balance);
         long timeAndFlags = get(PEAK_TIME_AND_FLAGS);
-        if (balance >= getPeakBalance() || nowMs - (timeAndFlags >>> FLAG_BIT_COUNT) > PEAK_WINDOW_MS) {
+        if (balance >= getPeakBalance() || nowMs - ((timeAndFlags & ~FLAG_MASK) >>> FLAG_BIT_COUNT) > PEAK_WINDOW_MS) {
             set(PEAK_BALANCE, Math.max(0, Math.max(oldBalance, balance)));
-            set(PEAK_TIME_AND_FLAGS, nowMs << FLAG_BIT_COUNT | (timeAndFlags & ((1 << FLAG_BIT_COUNT) - 1)));
+            set(PEAK_TIME_AND_FLAGS, nowMs << FLAG_BIT_COUNT | (timeAndFlags & FLAG_MASK));
         }
     }
 

@@ -174,7 +174,18 @@ public final class Item extends Escrow {
      * Returns whether only adjustments have stocked the item, or it was created to be stocked so. It may then be a flash sale.
      */
     public boolean isLaunch() {
-        return getImported() == 0 && !hasFlag(Flag.STOCKED_BY_STORE) && (getAdjusted() != 0 || !hasFlag(Flag.IMPORTED));
+        return getImported() == 0 && !hasFlag(Flag.STOCKED_BY_STORE) && (isAdjusted() || !hasFlag(Flag.IMPORTED));
+    }
+
+    /** Returns whether the ledger has ever recorded a quantity of the item. */
+    public boolean hasRecordedQuantities() {
+        return (getBalance() | getSold() | getImported() | getLocated()) != 0
+                || isAdjusted()
+                || hasFlag(Flag.STOCKED_BY_STORE);
+    }
+
+    private boolean isAdjusted() {
+        return getAdjusted() != 0 || hasFlag(Flag.ADJUSTED);
     }
 
     /** Returns whether an operator has set the oversell limit to 0. */

@@ -3,6 +3,7 @@ package com.valmere.escrow.simulation.model;
 import static com.valmere.escrow.simulation.model.Promise.P1;
 
 import com.valmere.escrow.hub.wire.Adjustment;
+import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.StockRow;
 import java.util.ArrayList;
@@ -25,6 +26,15 @@ final class StockRecordModel {
     /** By store: the found units that neither a cancellation nor a count has dealt with. */
     private final Map<Integer, Long> cancellableFinds = new HashMap<>();
 
+    /** By store: the quantity of its last count, unless that was an import row. */
+    private final Map<Integer, Long> lastCounts = new HashMap<>();
+
+    /** The cancellable finds before the current command's counts, whose adjustments may include their cancellation. */
+    private long countedFinds;
+
+    /** The part of {@link #countDifferences} that may undo a previous count, whatever is unlocated now. */
+    private long maxCorrection;
+
     /** Bounds of what counts have yet to remove from the balance. It is unlocated until their recalls are answered. */
     private long minPendingLoss;
 
@@ -36,13 +46,15 @@ final class StockRecordModel {
 
     void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
         countDifferences.clear();
+        countedFinds = 0;
+        maxCorrection = 0;
         mergedOperations.forEach(this::applyOperation);
         for (StockRow row : step.stockRows()) {
-            if (row.sku().equals(item.name()) && isImportable(row.store(), previous)) {
+            if (row.sku().equals(item.name()) && isImportable(row, previous)) {
                 applyCount(row.store(), row.stock());
             }
         }
-        checkCounts(previous.getState(item), step);
+        checkCounts(previous, step);
         step.listCancelledFinds(item).forEach(this::applyCancellation);
         for (int store = 1; store <= step.sessions().size(); store++) {
             P1.check(
@@ -59,18 +71,30 @@ final class StockRecordModel {
         P1.check(minPendingLoss == 0, "counts lost %d of %s, which are still in its balance", minPendingLoss, item);
     }
 
-    private boolean isImportable(int store, LedgerStep previous) {
-        return !previous.isPartitioned(store)
-                && !previous.getSession(store).getIsRetiring()
-                && !countedStores.contains(store);
+    private boolean isImportable(StockRow row, LedgerStep previous) {
+        SessionView session = previous.getSession(row.store());
+        return session.getIsRetired()
+                ? row.stock() == 0
+                : !session.getIsRetiring() && !countedStores.contains(row.store());
     }
 
     private void applyOperation(TillOperation operation) {
-        operation.findCount(item).ifPresent(stock -> applyCount(operation.store, stock));
+        operation.findCount(item).ifPresent(stock -> applyStoreCount(operation.store, stock));
         operation.getChanges().stream()
                 .filter(change -> change.key().equals(item))
                 .forEach(change -> stockByStore.merge(operation.store, change.quantity(), Long::sum));
         cancellableFinds.merge(operation.store, operation.getFoundQuantity(item), Long::sum);
+    }
+
+    private void applyStoreCount(int store, long stock) {
+        long record = stockByStore.getOrDefault(store, 0L);
+        long finds = cancellableFinds.getOrDefault(store, 0L);
+        Long lastCount = lastCounts.put(store, stock);
+        if (lastCount != null && record - finds <= lastCount && lastCount <= record) {
+            maxCorrection += Math.abs(stock - lastCount);
+        }
+        countedFinds += finds;
+        applyCount(store, stock);
     }
 
     private void applyCount(int store, long stock) {
@@ -80,8 +104,9 @@ final class StockRecordModel {
         cancellableFinds.remove(store);
     }
 
-    /** A count first moves unlocated units. The shard may combine several counts of one command, so they have only bounds. */
-    private void checkCounts(KeyState previous, LedgerStep step) {
+    /** A count first moves unlocated units. {@code ReportSplitTest} checks the order of several counts; here they have bounds. */
+    private void checkCounts(LedgerStep previousStep, LedgerStep step) {
+        KeyState previous = previousStep.getState(item);
         long gain = step.stockRows().isEmpty() ? 0 : step.getState(item).imported() - previous.imported();
         long removed = 0;
         for (Adjustment adjustment : step.listCountAdjustments(item)) {
@@ -96,13 +121,14 @@ final class StockRecordModel {
                 .sum();
         long minUnlocated = previous.unlocated() - maxPendingLoss;
         long maxUnlocated = previous.unlocated() - minPendingLoss;
-        minPendingLoss = Math.max(0, minPendingLoss + getExcess(decrease - increase, -minUnlocated) - removed);
-        maxPendingLoss += getExcess(decrease, -maxUnlocated) - removed;
+        minPendingLoss =
+                Math.max(0, minPendingLoss + getExcess(decrease - increase, -minUnlocated) - maxCorrection - removed);
+        maxPendingLoss += getExcess(decrease, -maxUnlocated) + countedFinds + maxCorrection - removed;
         P1.check(
-                getExcess(increase - decrease, maxUnlocated) <= gain
-                        && gain <= getExcess(increase, minUnlocated)
+                getExcess(increase - decrease, maxUnlocated) - maxCorrection <= gain
+                        && gain <= getExcess(increase, minUnlocated) + maxCorrection
                         && maxPendingLoss >= 0
-                        && (removed == 0 || step.getState(item).balance() >= 0),
+                        && (removed == 0 || step.getState(item).balance() >= 0 || hasNewEpoch(previousStep, step)),
                 "counts changed the records of %s by %s at index %d, and %s became %s",
                 item,
                 countDifferences,
@@ -113,6 +139,13 @@ final class StockRecordModel {
             minPendingLoss = 0;
             maxPendingLoss = 0;
         }
+    }
+
+    /** Only a backlog's count may take the balance below zero, which {@link KeyModel} then requires a claim for. */
+    private static boolean hasNewEpoch(LedgerStep previous, LedgerStep step) {
+        return step.sessions().stream()
+                .anyMatch(session -> session.getEpoch()
+                        != previous.getSession(session.getStore()).getEpoch());
     }
 
     /** Returns the part of {@code quantity} that {@code cover} leaves. A negative {@code cover} counts as 0. */

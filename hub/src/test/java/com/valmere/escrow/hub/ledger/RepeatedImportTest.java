@@ -1,0 +1,101 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.CommandResult;
+import com.valmere.escrow.hub.wire.CommandResult.Status;
+import com.valmere.escrow.hub.wire.ImportItems;
+import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.hub.wire.Unit;
+import com.valmere.escrow.protocol.Keys;
+import org.junit.jupiter.api.Test;
+
+/** Imports of what exists already, and the changes that an operator repeats after a restore. */
+class RepeatedImportTest {
+    private static final long KEY = 0;
+
+    private final ModelChain chain = new ModelChain(2);
+    private final ModelStore store = chain.getStore(1);
+
+    @Test
+    void anImportSkipsAnAccountThatATillSignedUp() {
+        long account = Keys.ofAccount("1001");
+        store.logIntent(account, 0);
+        chain.runUntilConverged();
+        store.credit(account, 120, false);
+        chain.runUntilConverged();
+
+        assertThat(chain.importAccount(account, 120, 1).getSkippedCount()).isEqualTo(1);
+        assertThat(chain.getBalance(account).getBalance()).isEqualTo(120);
+    }
+
+    @Test
+    void anItemWithQuantitiesKeepsItsStockAndItsUnit() {
+        putItem(PutItem.newBuilder());
+        store.credit(KEY, 40, true);
+        chain.runUntilConverged();
+
+        assertThat(importRow(Unit.UNIT_EACH, 40).getSkippedCount()).isEqualTo(1);
+        assertThat(importRow(Unit.UNIT_GRAM, 0).getDifferingCount()).isEqualTo(1);
+        assertThat(putItem(PutItem.newBuilder().setUnit(Unit.UNIT_GRAM)).getStatus())
+                .isEqualTo(Status.STATUS_CONFLICT);
+        assertThat(chain.getItem(KEY).getBalance()).isEqualTo(40);
+        assertThat(chain.getItem(KEY).getUnit()).isEqualTo(Unit.UNIT_EACH);
+    }
+
+    @Test
+    void aRecreatedItemTakesItsImportRow() {
+        putItem(PutItem.newBuilder());
+
+        importRow(Unit.UNIT_GRAM, 500);
+
+        assertThat(chain.getItem(KEY).getBalance()).isEqualTo(500);
+        assertThat(chain.getItem(KEY).getUnit()).isEqualTo(Unit.UNIT_GRAM);
+    }
+
+    @Test
+    void aRecreatedItemTakesTheUnitOfARepeatedPutOnce() {
+        putItem(PutItem.newBuilder());
+
+        assertThat(putItem(PutItem.newBuilder().setUnit(Unit.UNIT_GRAM)).getStatus())
+                .isEqualTo(Status.STATUS_OK);
+        assertThat(putItem(PutItem.newBuilder().setUnit(Unit.UNIT_EACH)).getStatus())
+                .isEqualTo(Status.STATUS_CONFLICT);
+        assertThat(chain.getItem(KEY).getUnit()).isEqualTo(Unit.UNIT_GRAM);
+    }
+
+    @Test
+    void onlyARemovalThatARestoredLedgerRefusedBeforeTheResyncCanBeRepeated() {
+        chain.importItem(0);
+        chain.runUntilConverged();
+        assertThat(chain.adjustStock(KEY, -1, "before").getStatus()).isEqualTo(Status.STATUS_INSUFFICIENT_STOCK);
+        store.credit(KEY, 100, true);
+        chain.apply(LedgerCommand.newBuilder()
+                .setRecordRestore(RecordRestore.newBuilder().setTrustedAtMs(1)));
+        assertThat(chain.adjustStock(KEY, -40, "lost").getStatus()).isEqualTo(Status.STATUS_INSUFFICIENT_STOCK);
+        chain.runUntilConverged();
+
+        chain.adjustStock(KEY, -1, "before");
+        chain.adjustStock(KEY, -40, "lost");
+        chain.runUntilConverged();
+
+        assertThat(chain.getItem(KEY).getBalance()).isEqualTo(60);
+    }
+
+    private CommandResult putItem(PutItem.Builder item) {
+        CommandResult result = chain.apply(LedgerCommand.newBuilder().setPutItem(item.setSku("item-" + KEY)));
+        chain.runUntilConverged();
+        return result;
+    }
+
+    private CommandResult importRow(Unit unit, long stock) {
+        return chain.apply(LedgerCommand.newBuilder()
+                .setImportItems(ImportItems.newBuilder()
+                        .addRows(ImportItems.Row.newBuilder()
+                                .setSku("item-" + KEY)
+                                .setUnit(unit)
+                                .setStock(stock))));
+    }
+}

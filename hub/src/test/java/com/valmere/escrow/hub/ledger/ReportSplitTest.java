@@ -1,0 +1,130 @@
+package com.valmere.escrow.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.protocol.KeySumsBuilder;
+import com.valmere.escrow.protocol.wire.Reply;
+import com.valmere.escrow.protocol.wire.Report;
+import java.util.Random;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A partitioned store's counts and finds have the same effect however its log is split into reports. */
+class ReportSplitTest {
+    private static final int SEEDS_PER_TEST = 100;
+    private static final int EVENT_COUNT = 12;
+
+    /** How the parts of the log reach the ledger. */
+    private enum Transfer {
+        /** Each part is merged, and its removals settle, before the next one. */
+        SEPARATE_MERGES,
+        STAGED_REPORTS,
+        /** The store adds the sums of the parts, as it does for a long backlog. */
+        ADDED_SUMS
+    }
+
+    private record StockState(long balance, long unlocated, long sold, long record, long foundUsage) {}
+
+    static IntStream listFirstSeeds() {
+        return IntStream.range(0, 10).map(index -> index * SEEDS_PER_TEST);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFirstSeeds")
+    void everySplitEqualsMergingOneEventAtATime(int firstSeed) {
+        for (int seed = firstSeed; seed < firstSeed + SEEDS_PER_TEST; seed++) {
+            StockState expected = mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> 1);
+            assertThat(mergeRandomLog(seed, Transfer.SEPARATE_MERGES, () -> Integer.MAX_VALUE))
+                    .as("seed %d, one report", seed)
+                    .isEqualTo(expected);
+            Random random = new Random(seed);
+            for (Transfer transfer : Transfer.values()) {
+                assertThat(mergeRandomLog(seed, transfer, () -> 1 + random.nextInt(5)))
+                        .as("seed %d, %s", seed, transfer)
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    private static StockState mergeRandomLog(int seed, Transfer transfer, IntSupplier partSizes) {
+        Random random = new Random(seed * 7919L);
+        ModelChain chain = new ModelChain(2);
+        ModelStore store = chain.getStore(1);
+        long key = chain.importItem(random.nextBoolean() ? 0 : random.nextInt(20));
+        chain.stores.forEach(each -> chain.importStock(each.number, key, random.nextInt(15)));
+        chain.runUntilConverged();
+        chain.adjustStock(key, -random.nextInt(3), "loss");
+        chain.runUntilConverged();
+        chain.cutStore(store);
+        chain.sellUnits(chain.getStore(2), key, random.nextInt(15));
+        logRandomEvents(store, key, random);
+
+        store.beginRecovery();
+        if (transfer == Transfer.ADDED_SUMS) {
+            chain.mergeReport(createAddedReport(store, partSizes));
+        } else {
+            mergeParts(chain, store, transfer, partSizes);
+        }
+        store.expireLease();
+        chain.healStore(store);
+
+        ItemView item = chain.getItem(key);
+        assertThat(item.getCompensated()).as("seed %d", seed).isGreaterThanOrEqualTo(-item.getBalance());
+        assertThat(item.getBalance() - item.getUnlocated())
+                .as("seed %d", seed)
+                .isEqualTo(store.getStock(key) + chain.getStore(2).getStock(key));
+        return new StockState(
+                item.getBalance(),
+                item.getUnlocated(),
+                item.getSold(),
+                store.getStock(key),
+                store.foundUsage.getOrDefault(key, 0L));
+    }
+
+    private static void logRandomEvents(ModelStore store, long key, Random random) {
+        long timeMs = 1;
+        for (int i = 0; i < EVENT_COUNT; i++) {
+            timeMs += random.nextInt(3_000_000);
+            switch (random.nextInt(4)) {
+                case 0 -> store.spend(key, Math.min(store.getSlice(key), 1 + random.nextInt(10)));
+                case 1 -> store.credit(key, 1 + random.nextInt(10), true);
+                case 2 -> store.count(key, random.nextInt(15), timeMs);
+                default -> {
+                    store.spend(key, store.getSlice(key));
+                    store.sellFound(key, 1 + random.nextInt(4));
+                }
+            }
+        }
+    }
+
+    private static void mergeParts(ModelChain chain, ModelStore store, Transfer transfer, IntSupplier partSizes) {
+        Report part;
+        do {
+            part = store.createReport(partSizes.getAsInt());
+            boolean isStaged = transfer == Transfer.STAGED_REPORTS && part.getIsPartial();
+            chain.mergeReport(part.toBuilder().setIsPartial(isStaged).build());
+            // The store learns only the cursor, so its directives cannot add events to the log.
+            store.applyReply(Reply.newBuilder().setCursor(part.getEndPosition()).build());
+            if (!isStaged) {
+                chain.cutStore(store);
+                chain.runUntilConverged();
+                store.beginRecovery();
+            }
+        } while (part.getIsPartial());
+    }
+
+    private static Report createAddedReport(ModelStore store, IntSupplier partSizes) {
+        Report whole = store.createReport(Integer.MAX_VALUE);
+        KeySumsBuilder sums = new KeySumsBuilder();
+        Report part;
+        do {
+            part = store.createReport(partSizes.getAsInt());
+            sums.addAll(part.getSums());
+            store.applyReply(Reply.newBuilder().setCursor(part.getEndPosition()).build());
+        } while (part.getIsPartial());
+        return whole.toBuilder().setSums(sums.build()).build();
+    }
+}
