@@ -88,7 +88,10 @@ final class ActionEndpoints {
         QueryParameters.checkEmptyBody(request);
         return changeAction(
                 request,
-                ActionProgress.newBuilder().setState(State.STATE_PENDING).setDetail("retried by an operator"));
+                ActionProgress.newBuilder()
+                        .setState(State.STATE_PENDING)
+                        .setIsRetried(true)
+                        .setDetail("retried by an operator"));
     }
 
     private CompletableFuture<HttpResponse> resolveAction(HttpRequest request) {
@@ -115,7 +118,18 @@ final class ActionEndpoints {
                 throw new Problem(409, "conflict", "only a failed or in_doubt action can be retried or resolved")
                         .addMember("state", formatState(state));
             }
-            progress.setAttemptCount(action.getProgress().getAttemptCount());
+            boolean wasRetried = action.getProgress().getIsRetried();
+            boolean mayHaveRun =
+                    state == State.STATE_IN_DOUBT || action.getProgress().getIsResolved();
+            if (progress.getState() == State.STATE_PENDING && wasRetried && mayHaveRun && expectedRevision.isEmpty()) {
+                throw new Problem(
+                        428,
+                        "if_match_required",
+                        "action " + action.getId()
+                                + " was retried before and may have run; to retry it again, send its ETag as If-Match");
+            }
+            progress.setAttemptCount(action.getProgress().getAttemptCount())
+                    .setIsRetried(wasRetried || progress.getIsRetried());
             UpdateAction.Builder update = UpdateAction.newBuilder()
                     .setId(action.getId())
                     .setExpectedRevision(action.getRevision())

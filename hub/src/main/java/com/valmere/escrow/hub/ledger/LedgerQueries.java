@@ -3,6 +3,7 @@ package com.valmere.escrow.hub.ledger;
 import com.google.protobuf.MessageLite;
 import com.valmere.escrow.hub.ledger.common.WorkCounts;
 import com.valmere.escrow.hub.ledger.records.OpenActions;
+import com.valmere.escrow.hub.ledger.records.RecordIds;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -79,11 +80,14 @@ final class LedgerQueries {
             case LIST_STORE_STOCK -> listStoreItems(query.getListStoreStock(), Item::isCarriedBy);
             case LIST_RECOUNTS -> listRecounts(query.getListRecounts());
             case LIST_COMPENSATIONS ->
-                result.addAllCompensations(getRecordPage(query.getListCompensations(), records.compensations));
+                result.addAllCompensations(
+                        getRecordPage(query.getListCompensations(), records.compensations, records.compensationIds));
             case LIST_DISCREPANCIES ->
-                result.addAllDiscrepancies(getRecordPage(query.getListDiscrepancies(), records.discrepancies));
+                result.addAllDiscrepancies(
+                        getRecordPage(query.getListDiscrepancies(), records.discrepancies, records.ids));
             case LIST_ACTIONS -> listActions(query);
-            case LIST_FEED -> result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries));
+            case LIST_FEED ->
+                result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries, records.ids));
             case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
             case LIST_MERGE_RECORDS ->
                 result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
@@ -234,11 +238,11 @@ final class LedgerQueries {
     }
 
     /** The cursor is a record id. */
-    private <T extends MessageLite> List<T> getRecordPage(Page page, RecordList<T> records) {
-        long firstIndex = shard.records.ids.getIndexAfter(page.getAfter());
+    private <T extends MessageLite> List<T> getRecordPage(Page page, RecordList<T> records, RecordIds ids) {
+        long firstIndex = ids.getIndexAfter(page.getAfter());
         List<T> found = truncateToPageSize(records.readRange(firstIndex, page.getLimit()));
         if (firstIndex + found.size() < records.getSize()) {
-            result.setNext(shard.records.ids.getId(firstIndex + found.size() - 1));
+            result.setNext(ids.getId(firstIndex + found.size() - 1));
         }
         return found;
     }

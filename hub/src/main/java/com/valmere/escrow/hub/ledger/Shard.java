@@ -54,6 +54,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.stream.IntStream;
 
@@ -240,7 +241,13 @@ final class Shard {
         if (settings.isVersion1()) {
             result = reportMerger.merge(report);
         } else {
+            boolean wasReplaying = restores.isReplaying(report.getStore());
             restores.beginReplayIfRolledBack(report);
+            if (!wasReplaying && restores.isReplaying(report.getStore()) && settings.isAtLeast(FormatVersion.V3)) {
+                restores.recordRollback(records.actions.getNextId());
+                records.actions.reviseBackedUpActions();
+                records.skipLostIds();
+            }
             result = blockedSales.observeMerge(report, reportMerger::merge);
         }
         restores.finishReplayIfLive(report.getStore());
@@ -251,6 +258,9 @@ final class Shard {
         if (!restores.isRecorded(command.getTrustedAtMs())) {
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
+            if (settings.isAtLeast(FormatVersion.V3)) {
+                records.skipLostIds();
+            }
             sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);
         }
         return Results.ofOk();

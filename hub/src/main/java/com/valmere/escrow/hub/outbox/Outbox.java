@@ -65,6 +65,7 @@ public final class Outbox {
     private final @Nullable Destination supplier;
     private final @Nullable Destination webhook;
     private final LongConsumer attemptCounter;
+    private final long startWallTimeMs;
 
     /** The pending actions that are queued, in an attempt, or without a receiver. */
     private final LongOpenHashSet knownActionIds = new LongOpenHashSet();
@@ -74,6 +75,7 @@ public final class Outbox {
 
     private boolean isWebhookSettingChecked;
     private long gracePeriodEndMs = Long.MIN_VALUE;
+    private long rollbackCheckEndMs = Long.MAX_VALUE;
     private boolean isShuttingDown;
 
     /** This node's requests to receivers that cannot deduplicate, until their results are committed. */
@@ -90,6 +92,7 @@ public final class Outbox {
         this.ledger = ledger;
         this.replica = replica;
         this.submitter = submitter;
+        this.startWallTimeMs = context.loop().getWallTimeMs();
         this.recorder = new ResultRecorder(context, client);
         this.sender = settings.httpSender();
         this.supplier = addDestination(settings.supplier(), destinations);
@@ -156,9 +159,22 @@ public final class Outbox {
         isWebhookSettingChecked = false;
         attemptedActionIds.clear();
         gracePeriodEndMs = context.loop().getMonotonicTimeMs() + TAKEOVER_GRACE_PERIOD_MS;
+        if (replica.getLeader() != null) {
+            rollbackCheckEndMs = Math.min(rollbackCheckEndMs, gracePeriodEndMs);
+        }
         if (replica.isLeader()) {
             queueActions();
         }
+    }
+
+    /**
+     * After a start, the disks of all the shard's nodes may be old copies, in which an action that has run is pending.
+     * Only a store's report reveals that, so such an action waits one grace period for the stores to reconnect.
+     */
+    private boolean awaitsRollbackCheck(ExternalAction action) {
+        return context.loop().getMonotonicTimeMs() < rollbackCheckEndMs
+                && action.getRecordedAtMs() < startWallTimeMs
+                && lacksDeduplication(action);
     }
 
     private boolean isInGracePeriod() {
@@ -245,9 +261,10 @@ public final class Outbox {
     private void beginAttempt(Destination destination, Delivery delivery, ExternalAction action) {
         ActionProgress progress = AttemptRules.beginAttempt(
                 action.getProgress(), destination.receiver(), context.loop().getWallTimeMs());
-        if (progress.getState() == State.STATE_IN_DOUBT
+        boolean awaitsPredecessor = progress.getState() == State.STATE_IN_DOUBT
                 && isInGracePeriod()
-                && !attemptedActionIds.contains(action.getId())) {
+                && !attemptedActionIds.contains(action.getId());
+        if (awaitsPredecessor || awaitsRollbackCheck(action)) {
             destination.queue().finishDelivery(delivery);
             long dueAtMs = context.loop().getMonotonicTimeMs() + INITIAL_BACKOFF_MS;
             destination

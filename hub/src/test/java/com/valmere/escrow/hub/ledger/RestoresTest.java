@@ -111,6 +111,62 @@ class RestoresTest {
     }
 
     @Test
+    void rollbackThatAStoreRevealsOpensAnAttemptOfEachPendingAction() {
+        mergeCharges(1);
+        store.logCharge(SupplierCharge.newBuilder());
+        Report report = store.createReport(Integer.MAX_VALUE);
+
+        chain.mergeReport(report.toBuilder()
+                .setAcknowledgedPosition(report.getEndPosition())
+                .build());
+        mergeCharges(1);
+
+        assertThat(listOpenAttempts()).containsExactly(true, true, false);
+    }
+
+    @Test
+    void recordsAfterARestoreHaveOtherIdsThanThoseOfTheLostLedger() throws IOException {
+        long account = Keys.ofAccount("7");
+        chain.importAccount(account, 0, 0);
+        mergeCharges(2);
+        long lostId = listActions().getLast().getId() + 1;
+        recordRestore(1);
+        chain.followers.add(chain.restoreCopy());
+
+        mergeCharges(2);
+        chain.cutStore(store);
+        store.overdraw(account, 5);
+        chain.healStore(store);
+
+        List<ExternalAction> actions = listActions();
+        assertThat(actions).map(ExternalAction::getId).hasSize(4).isSorted().doesNotContain(lostId);
+        actions.forEach(action -> updateAction(action, State.STATE_DONE, false));
+        for (Ledger ledger : List.of(chain.ledger, chain.followers.getLast(), chain.restoreCopy())) {
+            assertThat(listActions(ledger))
+                    .hasSize(4)
+                    .allMatch(action -> OpenActions.getState(action) == State.STATE_DONE);
+            assertThat(ledger.query(LedgerQuery.newBuilder()
+                                    .setGetAction(lostId)
+                                    .build())
+                            .getActionsList())
+                    .isEmpty();
+            for (ExternalAction action : actions) {
+                assertThat(ledger.query(LedgerQuery.newBuilder()
+                                        .setGetAction(action.getId())
+                                        .build())
+                                .getActionsList())
+                        .hasSize(1);
+            }
+            assertThat(ledger.query(LedgerQuery.newBuilder()
+                                    .setListCompensations(ModelChain.FIRST_PAGE)
+                                    .build())
+                            .getCompensationsList())
+                    .singleElement()
+                    .matches(compensation -> compensation.getId() > 1);
+        }
+    }
+
+    @Test
     void replayedChargeHasTheSameKeyAtAnyPosition() {
         assertThat(ActionDocuments.getIdempotencyKey(replayCharge(FormatVersion.CURRENT, 5)))
                 .isEqualTo(ActionDocuments.getIdempotencyKey(replayCharge(FormatVersion.CURRENT, 9)));

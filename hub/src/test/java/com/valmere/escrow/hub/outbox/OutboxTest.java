@@ -160,6 +160,46 @@ class OutboxTest {
     }
 
     @Test
+    void repeatedRetryWithoutIfMatchSendsTheActionOnce() {
+        startChain(1, 0);
+        receiver = _ -> TIMEOUT;
+        addCharges("acme", 1, 1);
+        simulator.runFor(30_000);
+
+        for (int expectedStatus : new int[] {200, 428}) {
+            assertThat(changeOnlyAction("retry", "")).isEqualTo(expectedStatus);
+            simulator.runFor(30_000);
+        }
+
+        assertThat(requests).hasSize(2);
+        String path = "/v1/external-actions/" + getOnlyAction().get("id");
+        String tag = hubs.get(path).headers().get("ETag");
+        assertThat(hubs.send(hubs.getAnyNode(), "POST", path + "/retry", "", "If-Match", tag)
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void restartedShardLetsTheStoresReportBeforeItSendsAnEarlierCharge() {
+        startChain(1, 0);
+        receiver = _ -> new Answered(429);
+        addCharges("acme", 1, 1);
+        simulator.runFor(20_000);
+        List<NodeId> nodes = hubs.awaitLeader(1).getGroupMembers();
+        nodes.forEach(hubs::stopNodeGracefully);
+        simulator.runFor(Outbox.SHUTDOWN_TIMEOUT_MS + 500);
+        requests.clear();
+        receiver = _ -> new Answered(200);
+
+        nodes.forEach(hubs::startNode);
+        simulator.runFor(Outbox.TAKEOVER_GRACE_PERIOD_MS);
+        assertThat(requests).isEmpty();
+        simulator.runFor(10_000);
+
+        assertThat(listActions("done")).hasSize(1);
+    }
+
+    @Test
     void lostReplyOfAReceiverWithoutDeduplicationIsInDoubtAndNeverResent() {
         startChain(1, 0);
         receiver = _ -> requests.size() < 3 ? new NotSent("refused") : TIMEOUT;

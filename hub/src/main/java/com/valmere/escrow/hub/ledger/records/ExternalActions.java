@@ -45,11 +45,11 @@ public final class ExternalActions {
         this.settings = settings;
         this.restores = restores;
         this.sessions = sessions;
-        this.ids = ids;
+        this.ids = ids.createSibling();
         this.clock = clock;
         this.actions = new RecordList<>(file, "actions", ExternalAction.parser());
         this.knownCharges = new RecordTable<>(file, "charges", Tick.parser());
-        this.openActions = new OpenActions(actions, ids, this::reviseBackedUpAction);
+        this.openActions = new OpenActions(actions, this.ids, this::reviseBackedUpAction);
     }
 
     public OpenActions getOpenActions() {
@@ -167,13 +167,19 @@ public final class ExternalActions {
         }
     }
 
+    void skipLostIds() {
+        ids.skipLostIds(actions.getSize(), clock.getWallTimeMs());
+    }
+
     void saveTo(LedgerImage.Builder image) {
+        image.addAllActionIdSkips(ids.getSkips());
         image.setActionPageCount(actions.getPageCount()).addAllActions(actions.getTail());
         openActions.saveTo(image);
     }
 
     void restoreFrom(LedgerImage image) {
         actions.restore(image.getActionPageCount(), image.getActionsList());
+        ids.restoreSkips(image.getActionIdSkipsList());
         openActions.restoreFrom(image);
     }
 }

@@ -1,13 +1,73 @@
 package com.valmere.escrow.hub.ledger.records;
 
-/** Numbers the records of a shard's lists, so that ids are unique across shards and rise within one. */
-public record RecordIds(int shard, int shardCount) {
+import com.valmere.escrow.hub.wire.RecordIdSkip;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Numbers the records of one of a shard's lists, so that ids are unique across shards and rise within one. */
+public final class RecordIds {
+    private final int shard;
+    private final int shardCount;
+
+    /** In ascending order of both fields. */
+    private final List<RecordIdSkip> skips = new ArrayList<>();
+
+    public RecordIds(int shard, int shardCount) {
+        this.shard = shard;
+        this.shardCount = shardCount;
+    }
+
+    /** Returns the numbering of another, empty list of this shard. */
+    RecordIds createSibling() {
+        return new RecordIds(shard, shardCount);
+    }
+
     public long getId(long index) {
-        return (index + 1) * shardCount + shard - 1;
+        return (index + getOffset(index) + 1) * shardCount + shard - 1;
     }
 
     /** Returns the index of the first record whose id exceeds {@code id}. */
     public long getIndexAfter(long id) {
-        return Math.max(0, id - shard + 1) / shardCount;
+        long number = Math.max(0, id - shard + 1) / shardCount;
+        long index = number;
+        for (RecordIdSkip skip : skips) {
+            if (index >= skip.getFirstIndex()) {
+                index = Math.max(skip.getFirstIndex(), number - skip.getOffset());
+            }
+        }
+        return index;
+    }
+
+    /**
+     * Skips the ids that a lost ledger may have issued from {@code nextIndex} on. A list gains less than one record a
+     * millisecond on average, so numbers from {@code wallTimeMs} on are unused, even if this backup was restored before.
+     */
+    void skipLostIds(long nextIndex, long wallTimeMs) {
+        long offset = wallTimeMs - nextIndex;
+        if (offset > getOffset(nextIndex)) {
+            skips.removeIf(skip -> skip.getFirstIndex() == nextIndex);
+            skips.add(RecordIdSkip.newBuilder()
+                    .setFirstIndex(nextIndex)
+                    .setOffset(offset)
+                    .build());
+        }
+    }
+
+    List<RecordIdSkip> getSkips() {
+        return skips;
+    }
+
+    void restoreSkips(List<RecordIdSkip> savedSkips) {
+        skips.addAll(savedSkips);
+    }
+
+    private long getOffset(long index) {
+        long offset = 0;
+        for (RecordIdSkip skip : skips) {
+            if (index >= skip.getFirstIndex()) {
+                offset = skip.getOffset();
+            }
+        }
+        return offset;
     }
 }

@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.LedgerImage;
 public final class Records {
     public final RecordFile file;
     public final RecordIds ids;
+    public final RecordIds compensationIds;
     public final RecordList<Compensation> compensations;
     public final RecordList<FeedEntry> feedEntries;
     public final RecordList<LedgerDiscrepancy> discrepancies;
@@ -25,6 +26,7 @@ public final class Records {
     public Records(RecordFile file, RecordIds ids, ExternalActions actions, LedgerClock clock, Settings settings) {
         this.file = file;
         this.ids = ids;
+        this.compensationIds = ids.createSibling();
         this.actions = actions;
         this.clock = clock;
         this.settings = settings;
@@ -34,7 +36,7 @@ public final class Records {
     }
 
     public void addCompensation(Compensation.Builder builder) {
-        Compensation compensation = builder.setId(ids.getId(compensations.getSize()))
+        Compensation compensation = builder.setId(compensationIds.getId(compensations.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build();
         compensations.add(compensation);
@@ -66,10 +68,17 @@ public final class Records {
         }
     }
 
+    /** Keeps new compensations and actions from taking the ids of those that a restore or a rollback has lost. */
+    public void skipLostIds() {
+        compensationIds.skipLostIds(compensations.getSize(), clock.getWallTimeMs());
+        actions.skipLostIds();
+    }
+
     public void saveTo(LedgerImage.Builder image) {
         image.setRecordFile(file.captureImage())
                 .setCompensationPageCount(compensations.getPageCount())
                 .addAllCompensations(compensations.getTail())
+                .addAllCompensationIdSkips(compensationIds.getSkips())
                 .setDiscrepancyPageCount(discrepancies.getPageCount())
                 .addAllDiscrepancies(discrepancies.getTail())
                 .setFeedPageCount(feedEntries.getPageCount())
@@ -79,6 +88,7 @@ public final class Records {
 
     public void restoreFrom(LedgerImage image) {
         compensations.restore(image.getCompensationPageCount(), image.getCompensationsList());
+        compensationIds.restoreSkips(image.getCompensationIdSkipsList());
         feedEntries.restore(image.getFeedPageCount(), image.getFeedEntriesList());
         discrepancies.restore(image.getDiscrepancyPageCount(), image.getDiscrepanciesList());
         actions.restoreFrom(image);

@@ -73,6 +73,11 @@ public final class Restores {
         }
     }
 
+    /** Declares that the lost ledger of a rollback may have sent the actions with ids below {@code nextActionId}. */
+    public void recordRollback(long nextActionId) {
+        endActionId = nextActionId;
+    }
+
     public void finishReplayIfLive(int store) {
         Session session = sessions.find(store);
         if (session != null && session.isLive() && isReplaying(store)) {
