@@ -11,6 +11,7 @@ import com.valmere.escrow.admin.process.PortReservation;
 import com.valmere.escrow.hub.api.ItemDocument;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.localcluster.supplier.StubSupplier;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainWaits;
 import com.valmere.escrow.systemtests.harness.CommandResult;
@@ -36,11 +37,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
-/** Upgrades a chain that the {@link PreviousRelease} created. Stores 2 and 3 are cut off with unmerged operations. */
+/** Upgrades a chain that each {@link PreviousRelease} created. Stores 2 and 3 are cut off with unmerged operations. */
 @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
 @StartsChain
+@ParameterizedClass
+@EnumSource(PreviousRelease.class)
 class ReleaseUpgradeTest {
     private static final List<Integer> STORES = List.of(1, 2, 3);
     private static final List<Integer> CUT_STORES = List.of(2, 3);
@@ -62,6 +68,9 @@ class ReleaseUpgradeTest {
     @AutoClose
     private DeploymentClient client;
 
+    @Parameter
+    private PreviousRelease release;
+
     private LocalCluster cluster;
     private HubClient hubs;
     private ChainWaits waits;
@@ -72,7 +81,9 @@ class ReleaseUpgradeTest {
 
     @BeforeAll
     static void prepareBuilds() throws IOException {
-        PreviousRelease.buildIfAbsent();
+        for (PreviousRelease previous : PreviousRelease.values()) {
+            previous.buildIfAbsent();
+        }
         Distribution.selectInstallation();
     }
 
@@ -118,9 +129,12 @@ class ReleaseUpgradeTest {
                     upgradeHost(List.of(node), load);
                 }
             }
-            assertThat(postLine(3, "/v1/counts", "gouda", 1).getProblemCode()).isEqualTo("upgrade_incomplete");
+            if (release == PreviousRelease.VERSION_1) {
+                assertThat(postLine(3, "/v1/counts", "gouda", 1).getProblemCode())
+                        .isEqualTo("upgrade_incomplete");
+            }
             reconnectStore(3);
-            waitForFormatVersion2();
+            waitForCurrentVersion();
             load.waitForProgress();
             sales = load.stopTills();
         }
@@ -140,7 +154,7 @@ class ReleaseUpgradeTest {
 
         runEscrow("cluster", "up");
 
-        waitForFormatVersion2();
+        waitForCurrentVersion();
         assertDataIsIntact(sales);
         assertNewFeaturesWork();
         // Each log now has commands of both versions.
@@ -271,7 +285,7 @@ class ReleaseUpgradeTest {
         assertThat(receipt.at("/found_lines/0/quantity").asLong()).isEqualTo(1);
         assertThat(hubs.getItem("gouda"))
                 .extracting(ItemDocument::onHand, ItemDocument::unlocated)
-                .containsExactly(34_000L, 30_000L);
+                .containsExactly(34_000L, release == PreviousRelease.VERSION_1 ? 30_000L : 27_500L);
         assertThat(getGiftCardBalance()).isEqualTo(1_500);
         waitUntilAsserted(
                 () -> assertThat(hubs.api().getJson("/v1/refusals?store=3").findValuesAsString("sku"))
@@ -280,7 +294,9 @@ class ReleaseUpgradeTest {
 
     private void assertUnlocatedBalance(String sku, long expectedBalance) {
         ItemDocument item = hubs.getItem(sku);
-        assertThat(List.of(item.onHand() - item.debt(), item.unlocated()))
+        // Version 2 books a store's operations in its stock record.
+        long recordedStock = release == PreviousRelease.VERSION_1 ? 0 : sumStockRecords(sku);
+        assertThat(List.of(item.onHand() - item.debt(), item.unlocated() + recordedStock))
                 .as("%s", item)
                 .containsOnly(expectedBalance);
     }
@@ -296,12 +312,12 @@ class ReleaseUpgradeTest {
         assertThat(runEscrow("audit")).contains("Audit passed");
     }
 
-    private void waitForFormatVersion2() {
+    private void waitForCurrentVersion() {
         for (int store : STORES) {
             waitUntilAsserted(() -> assertThat(client.createStoreClient(store)
                             .sendRequest("GET", "/metrics", null)
                             .getText())
-                    .contains("\nescrow_store_format_version 2"));
+                    .contains("\nescrow_store_format_version " + FormatVersion.CURRENT));
         }
     }
 
@@ -362,7 +378,7 @@ class ReleaseUpgradeTest {
     }
 
     private void runPreviousEscrow(Object... arguments) {
-        PreviousRelease.runEscrow(appendDirectory(arguments)).requireSuccess();
+        release.runEscrow(appendDirectory(arguments)).requireSuccess();
     }
 
     private String runEscrow(Object... arguments) {
