@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PendingDirective;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RecordFileImage;
+import com.valmere.escrow.hub.wire.ReplicaTotals;
 import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Directive;
@@ -43,6 +44,7 @@ public final class Ledger implements StateMachine<CommandResult> {
     private final int shardCount;
     private final int initialStoreCount;
     private final RecordFile recordFile;
+    private final RecentTotals recentTotals = new RecentTotals();
     private AllowanceListener allowanceListener = AllowanceListener.NONE;
     private IntConsumer urgentDirectiveListener = _ -> {};
     private Runnable commandStartListener = () -> {};
@@ -74,8 +76,12 @@ public final class Ledger implements StateMachine<CommandResult> {
     }
 
     public CommandResult apply(long index, LedgerCommand command) {
+        if (command.getFormatVersion() >= FormatVersion.V3 && !shard.settings.isAtLeast(FormatVersion.V3)) {
+            prepareVersion3();
+        }
         long oldCap = shard.settings.getRoamingAllowanceCap();
         CommandResult result = shard.apply(index, command);
+        recentTotals.addTotals(shard);
         shard.sessions.drainUrgentStores(urgentDirectiveListener);
         if (command.hasImportAccounts()) {
             allowanceListener.onAccountsImported();
@@ -194,6 +200,11 @@ public final class Ledger implements StateMachine<CommandResult> {
         return shard.clock.getLedgerIndex();
     }
 
+    /** Returns null unless {@code ledgerIndex} is that of a recent command. */
+    public @Nullable ReplicaTotals findTotals(long ledgerIndex) {
+        return recentTotals.findTotals(ledgerIndex);
+    }
+
     public void setAllowanceListener(AllowanceListener listener) {
         allowanceListener = listener;
         shard.accounts.setAllowanceListener(listener);
@@ -251,6 +262,15 @@ public final class Ledger implements StateMachine<CommandResult> {
         return FormatVersion.selectVersion(getFormatVersion(), FormatVersion.V1);
     }
 
+    /** Replicas restored snapshots of version 1 at different indexes, so only what those have is equal on all of them. */
+    private void prepareVersion3() {
+        if (shard.settings.isVersion1()) {
+            Shard converted = new Shard(shardNumber, shardCount, recordFile);
+            LedgerSnapshot.copyVersion1(shard, converted);
+            replaceShard(converted);
+        }
+    }
+
     private Shard createInitialShard() {
         Shard initial = new Shard(shardNumber, shardCount, recordFile);
         for (int store = 1; store <= initialStoreCount; store++) {
@@ -261,6 +281,7 @@ public final class Ledger implements StateMachine<CommandResult> {
 
     private void replaceShard(Shard replacement) {
         shard = replacement;
+        recentTotals.addTotals(shard);
         shard.accounts.setAllowanceListener(allowanceListener);
         allowanceListener.onAllowancesReplaced();
     }

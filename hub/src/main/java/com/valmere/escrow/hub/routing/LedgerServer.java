@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.LedgerRequest;
 import com.valmere.escrow.hub.wire.LedgerResponse;
 import com.valmere.escrow.hub.wire.LinkList;
+import com.valmere.escrow.hub.wire.ReplicaTotals;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
@@ -48,6 +49,10 @@ public final class LedgerServer {
         handover = newHandover;
     }
 
+    int getFormatVersion() {
+        return ledger.getFormatVersion();
+    }
+
     CompletableFuture<LedgerResponse> handleRequest(LedgerRequest request) {
         boolean needsLeader = !request.hasStaleQuery() && !request.hasVersionedRequest() && !request.hasGetTotals();
         if (needsLeader && (!replica.isLeader() || !handover.isDone())) {
@@ -67,8 +72,8 @@ public final class LedgerServer {
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
             case LIST_LINKS -> replica.awaitReadBarrier().thenApply(_ -> listLinks());
             case VERSIONED_REQUEST -> handleRequest(request.getVersionedRequest());
-            case GET_TOTALS, KIND_NOT_SET ->
-                CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
+            case GET_TOTALS -> CompletableFuture.completedFuture(getTotals(request.getGetTotals()));
+            case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
         };
     }
 
@@ -85,7 +90,18 @@ public final class LedgerServer {
         return LedgerResponse.newBuilder().setLinks(list).build();
     }
 
+    private LedgerResponse getTotals(long ledgerIndex) {
+        ReplicaTotals totals =
+                replica.isReady() ? ledger.findTotals(ledgerIndex == 0 ? ledger.getAppliedIndex() : ledgerIndex) : null;
+        return totals == null
+                ? LedgerResponse.getDefaultInstance()
+                : LedgerResponse.newBuilder().setTotals(totals).build();
+    }
+
     private LedgerResponse runQuery(LedgerQuery query) {
-        return LedgerResponse.newBuilder().setQueryResult(ledger.query(query)).build();
+        return LedgerResponse.newBuilder()
+                .setQueryResult(ledger.query(query))
+                .setFormatVersion(ledger.getFormatVersion())
+                .build();
     }
 }
