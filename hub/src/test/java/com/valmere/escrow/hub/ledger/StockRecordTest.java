@@ -14,6 +14,7 @@ import com.valmere.escrow.hub.wire.RecountView;
 import com.valmere.escrow.hub.wire.RetireStore;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.hub.wire.StoreSliceView;
+import com.valmere.escrow.protocol.wire.Report;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -275,6 +276,33 @@ class StockRecordTest {
         assertItem(key, 64, 0);
         assertThat(first.getStock(key)).isEqualTo(64);
         assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(64);
+    }
+
+    @Test
+    void aStoreThatWasPartitionedDuringTheImportGetsItsSliceAtTheHeal() {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+        chain.importStock(1, key, 24);
+        for (int round = 0; round < 10; round++) {
+            chain.runUntilConverged();
+        }
+
+        chain.healStore(first);
+
+        assertThat(first.getStock(key)).isEqualTo(24);
+        assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(24);
+    }
+
+    @Test
+    void aReportWithAnInvalidObservationChangesNothing() {
+        long key = chain.addDeliveredItem(10);
+        first.count(key, 4);
+        Report.Builder report = first.createReport(Integer.MAX_VALUE).toBuilder();
+        report.getSumsBuilder().getObservationsBuilder(0).setPriorStockChange(Long.MIN_VALUE);
+
+        assertThat(chain.mergeReport(report.build()).getDetail()).contains("prior_stock_change");
+        assertItem(key, 10, 0);
     }
 
     @Test

@@ -217,6 +217,9 @@ public record Counts(
         watchedKeys.touchIfNeeded(item);
         if (session.acceptsGrants()) {
             refills.grantOwnGoods(item, session, change);
+        } else if (quantity > 0) {
+            // The store's next fence cancels this empty grant, and so refills the slice.
+            session.getDirectives().addStandbyGrant(item.getKey(), 0);
         }
         return newStock;
     }
