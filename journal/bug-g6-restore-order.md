@@ -1,0 +1,20 @@
+# G6: the restore runbook applied changes in the wrong order
+
+**Found by** an independent tester, a model.
+
+**How it showed.** After a restore, a counted item had 200 units for 100, and two false compensations were issued. A
+repeated removal got 409 for ever, and a repeated `PUT` could not give a recreated item its unit.
+
+**Cause.** `store resync` stopped for the lost imports and adjustments only if an item was missing. A refusal for lack
+of stock was final even when the ledger lacked the deliveries. A recreated item had the unit `each`.
+
+**Fix.** The runbook begins with `store resync --catalog-only`, which recreates the items and merges nothing, so the
+hubs' changes always precede the stores' operations. A removal that is refused while a store has yet to be
+resynchronized is not recorded. An item that has no stated unit and no quantity takes the unit of a `PUT`.
+
+**Cost and limits.** Format version 3, and one more command. No store knows that a change at the hubs was lost, so a
+resync cannot stop for one by itself. Repeated changes precede all operations since the backup, whatever their original
+order; the runbook says what to recount.
+
+**Test.** `RepeatedImportTest` and `RunbookTest`. The reproduction of the first symptom followed the old runbook, so it
+was run with the new command and the same assertions.
