@@ -47,6 +47,18 @@ class PendingDeliveryTest {
     }
 
     @Test
+    void aDiscardCoversEverySpellingOfTheBarcode() {
+        store.partitionStore();
+        for (String sku : List.of("042100005264", "00042100005264", "04252614", "mlik")) {
+            store.postOperation("/v1/deliveries", StoreFixture.createBasket(sku, 5));
+        }
+        store.reconnectStore();
+
+        assertThat(listPendingSkus(store.delete("/v1/pending-deliveries/0042100005264")))
+                .containsExactly("mlik");
+    }
+
+    @Test
     void aConnectedStoreRefusesAnUnknownSku() {
         assertThat(store.postOperation("/v1/deliveries", DELIVERY).getSummary()).isEqualTo("unknown_item");
 

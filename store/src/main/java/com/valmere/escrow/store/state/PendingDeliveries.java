@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.PendingLines;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import com.valmere.escrow.store.wire.EncodedRequest;
@@ -39,8 +40,10 @@ public final class PendingDeliveries {
     }
 
     /** Removes the lines with {@code sku}, and returns their resolutions. */
-    List<TillRequest> discardLines(String sku) {
-        return takeLines(pending -> pending.getSku().equals(sku))
+    List<TillRequest> discardLines(String sku, boolean matchesOtherSpellings) {
+        List<String> lookupSkus = matchesOtherSpellings ? Skus.listLookupSkus(sku) : List.of();
+        return takeLines(pending ->
+                        pending.getSku().equals(sku) || lookupSkus.contains(Skus.canonicalize(pending.getSku())))
                 .map(pending -> PendingLines.createResolution(pending, List.of()))
                 .toList();
     }
