@@ -268,6 +268,8 @@ public final class Ledger implements StateMachine<CommandResult> {
             Shard converted = new Shard(shardNumber, shardCount, recordFile);
             LedgerSnapshot.copyVersion1(shard, converted);
             replaceShard(converted);
+        } else {
+            shard.resetAllocationHints();
         }
     }
 

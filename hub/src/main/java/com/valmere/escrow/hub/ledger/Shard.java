@@ -54,6 +54,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RecordRestore;
+import com.valmere.escrow.hub.wire.SellOutImage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.stream.IntStream;
@@ -175,6 +176,20 @@ final class Shard {
         watchedKeys.reviewTouched(this::reviewKey);
         sessions.finishCommand();
         return result.setLedgerIndex(index).build();
+    }
+
+    /** Discards what may differ between replicas that release 0.2.0 upgraded from version 1, and plans every located item anew. */
+    void resetAllocationHints() {
+        sellOutDetector.restore(SellOutImage.getDefaultInstance());
+        stormDetector.restoreFrom(LedgerImage.getDefaultInstance());
+        rebalancer.clearLentItems();
+        for (int index = 0; index < table.getItemCount(); index++) {
+            Item item = table.getItem(index);
+            item.getDemand().clearRecentSales();
+            if (item.mayHaveStandby()) {
+                rebalancer.requestPass(item);
+            }
+        }
     }
 
     boolean needsTick() {
