@@ -11,9 +11,10 @@ archived credits, such as a delivery, into the pool, although a later sale in a 
 
 **Fix.** From format version 3 on, the fence and the merges with `TARGET_NONE` keep the slices, and a merged credit is added to the
 store's slice. Only the last step, which follows the salvage of every log, drops them. Until then the store counts as any
-partitioned one.
+partitioned one. `store retire --lost` had the same order, so it now fences the store and merges its logs before the forced
+retirement.
 
 **Cost.** Other stores cannot borrow from a store under repair, beyond a reclaim within `oversell_limit`. An interrupted repair
 keeps the slices until it is repeated.
 
-**Test.** `RepairSliceTest`. Three of its first four cases fail without the fix; the fourth checks that unspent slices return.
+**Test.** `RepairSliceTest`. The cases of the fence and of the rebuild from disks fail without the fix.

@@ -2187,6 +2187,11 @@ components:
           description: The last position that this hub has archived, or 0 while its node for that store is down.
         epoch: {$ref: '#/components/schemas/Count'}
         open_claim_count: {$ref: '#/components/schemas/Count', description: Possible overruns that await settlement.}
+        pending_directive_count:
+          $ref: '#/components/schemas/Count'
+          description: >-
+            The directives that the store has not acknowledged. A retired store may still accept a signup or a
+            gift-card issue until this is 0.
         memory_usage_bytes:
           {$ref: '#/components/schemas/Count', description: Its highest use of store_memory_limit_bytes at any shard.}
         is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}

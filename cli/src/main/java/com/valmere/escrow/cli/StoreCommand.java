@@ -9,12 +9,14 @@ import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -144,6 +146,8 @@ final class StoreCommand {
             },
             footer = "  escrow store retire --dir /tmp/chain --store 4")
     static final class Retire extends BaseCommand {
+        private static final int MAX_LISTED_SKU_COUNT = 20;
+
         @Mixin
         private DirectoryOption directory;
 
@@ -187,44 +191,97 @@ final class StoreCommand {
                 if (hubs.listStores().stream().noneMatch(known -> known.store() == store)) {
                     throw new InvalidArgumentException("the chain has no store " + store + ".");
                 }
-                Duration timeout = Duration.ofMillis((long) (timeoutSeconds * 1_000));
-                boolean skipsStore = isForced || isLost;
-                if (!skipsStore && client.getDeployment().getStores().contains(store)) {
-                    SalvageSources.requireNoPreservedLogs(client, store, "Run 'escrow store salvage' first.");
-                }
-                if (!Polling.waitUntil(
-                        timeout,
-                        () -> hubs.retireStore(store, skipsStore)
-                                && (skipsStore || hubs.getStore(store).isArchived()))) {
-                    throw new CommandException("store " + store + " is closing, but has not yet returned its slices and"
-                            + " history; its mode is " + hubs.getStore(store).mode() + ". Repeat this command when it"
-                            + " is connected, or see --force and --lost.");
-                }
-                removeNodes(client.getDeployment());
-                getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
                 if (isLost) {
-                    Salvage salvage =
-                            StoreRebuildCommand.endHistories(client, directory, sources, List.of(store), getOutput());
-                    StoreRebuildCommand.recordGapAdjustments(client, getOutput());
-                    salvage.requireVerifiedLogs();
+                    retireLostStore(client, hubs);
                 } else if (isForced) {
+                    retireStore(client, () -> hubs.retireStore(store, true));
                     getOutput()
                             .println(
                                     "Its gift cards stay with it until it reconnects. If it will never reconnect, repeat this"
                                             + " command with --lost.");
+                } else {
+                    retireRunningStore(client, hubs);
                 }
             }
         }
 
-        private void removeNodes(Deployment deployment) throws IOException {
-            if (!deployment.getStores().contains(store)) {
-                return;
+        private void retireRunningStore(DeploymentClient client, HubClient hubs) throws IOException {
+            boolean hasNodes = client.getDeployment().getStores().contains(store);
+            if (hasNodes) {
+                SalvageSources.requireNoPreservedLogs(client, store, "Run 'escrow store salvage' first.");
+                HubClient.Store status = hubs.getStore(store);
+                if (status.mode().equals(Mode.CONNECTED.getApiName()) && !status.isRetiring() && !status.isRetired()) {
+                    requireNoPendingLines(client, "Create those items, and repeat this command.");
+                }
             }
-            List<NodeId> storeNodes = NodeId.ofStore(store, 1).getGroupMembers();
-            if (LocalCluster.isLocalCluster(directory.path)) {
-                directory.openCluster().stopNodes(storeNodes);
+            retireStore(client, () -> {
+                if (!hubs.retireStore(store, false)) {
+                    return false;
+                }
+                // A decision that follows the retirement still adds an operation to the history.
+                HubClient.Store status = hubs.getStore(store);
+                boolean isComplete = status.isArchived() && !(hasNodes && status.hasPendingDirectives());
+                if (isComplete && hasNodes) {
+                    requireNoPendingLines(
+                            client,
+                            "It is retired, so create those items, and repeat this command with --lost, which books the lines.");
+                }
+                return isComplete;
+            });
+        }
+
+        /** The store keeps its slices until its logs are merged, because those may have spent them. */
+        private void retireLostStore(DeploymentClient client, HubClient hubs) throws IOException {
+            HubClient.Store status = hubs.getStore(store);
+            if (!status.isRetiring() && !status.isRetired()) {
+                hubs.fenceStore(store);
+            } else if (!status.mode().equals(Mode.PARTITIONED.getApiName())) {
+                // A fence does not apply to a store that is closing, and the merge needs its session expired.
+                hubs.retireStore(store, true);
             }
-            directory.getDirectory().removeStore(store);
+            stopNodes(client.getDeployment());
+            Salvage salvage = StoreRebuildCommand.mergeLogs(client, directory, sources, List.of(store), getOutput());
+            retireStore(client, () -> hubs.retireStore(store, true));
+            StoreRebuildCommand.endHistories(salvage, List.of(store), getOutput());
+            StoreRebuildCommand.recordGapAdjustments(client, getOutput());
+            salvage.requireVerifiedLogs();
+        }
+
+        /** Repeats {@code attempt} until it returns true, and then removes the store from the deployment. */
+        private void retireStore(DeploymentClient client, BooleanSupplier attempt) throws IOException {
+            if (!Polling.waitUntil(Duration.ofMillis((long) (timeoutSeconds * 1_000)), attempt)) {
+                throw new CommandException("store " + store + " is closing, but has not yet returned its slices and"
+                        + " history; its mode is "
+                        + client.createHubClient().getStore(store).mode() + ". Repeat this command when it"
+                        + " is connected, or see --force and --lost.");
+            }
+            stopNodes(client.getDeployment());
+            if (client.getDeployment().getStores().contains(store)) {
+                directory.getDirectory().removeStore(store);
+            }
+            getOutput().println("Store " + store + " is retired, and its slices are back in the pool.");
+        }
+
+        private void requireNoPendingLines(DeploymentClient client, String remedy) {
+            List<String> skus = client.createStoreClient(store)
+                    .getJson("/v1/pending-deliveries")
+                    .required("pending_lines")
+                    .valueStream()
+                    .map(line -> line.required("sku").asString())
+                    .distinct()
+                    .limit(MAX_LISTED_SKU_COUNT)
+                    .toList();
+            if (!skus.isEmpty()) {
+                throw new CommandException("store " + store + " has pending delivery lines of unknown skus, such as "
+                        + String.join(", ", skus) + ". " + remedy
+                        + " If a sku is wrong, drop its lines with DELETE /v1/pending-deliveries/{sku} at the store.");
+            }
+        }
+
+        private void stopNodes(Deployment deployment) throws IOException {
+            if (deployment.getStores().contains(store) && LocalCluster.isLocalCluster(directory.path)) {
+                directory.openCluster().stopNodes(NodeId.ofStore(store, 1).getGroupMembers());
+            }
         }
     }
 }

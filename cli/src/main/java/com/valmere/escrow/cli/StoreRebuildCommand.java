@@ -70,7 +70,8 @@ final class StoreRebuildCommand extends BaseCommand {
                         store -> SalvageSources.requireNoPreservedLogs(
                                 client, store, "Stop it, and give its data directory to --from."));
             }
-            Salvage salvage = endHistories(client, directory, sources, stores.stores(), getOutput());
+            Salvage salvage = mergeLogs(client, directory, sources, stores.stores(), getOutput());
+            endHistories(salvage, stores.stores(), getOutput());
             if (cluster != null) {
                 startNewNodes(cluster, nodes);
             } else {
@@ -143,8 +144,8 @@ final class StoreRebuildCommand extends BaseCommand {
         }
     }
 
-    /** Salvages what is left of {@code stores}, whose nodes do not run, and ends their histories. */
-    static Salvage endHistories(
+    /** Salvages what is left of {@code stores}, whose nodes do not run. */
+    static Salvage mergeLogs(
             DeploymentClient client,
             DirectoryOption directory,
             SalvageSources sources,
@@ -156,10 +157,13 @@ final class StoreRebuildCommand extends BaseCommand {
             sources.addNamedDirectories(stopped);
             SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
             Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
-            salvage.rebuildStores(stores, stopped.getLogs())
-                    .forEach(rebuilt -> output.println(describeHistory(rebuilt)));
+            salvage.mergeStoppedStores(stores, stopped.getLogs());
             return salvage;
         }
+    }
+
+    static void endHistories(Salvage salvage, Collection<Integer> stores, PrintWriter output) {
+        salvage.endHistories(stores).forEach(rebuilt -> output.println(describeHistory(rebuilt)));
     }
 
     private static String describeHistory(RebuiltStore rebuilt) {

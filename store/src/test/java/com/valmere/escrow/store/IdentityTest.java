@@ -21,6 +21,9 @@ import org.junit.jupiter.api.Test;
 
 /** A till and a sequence have one outcome, from any node, after any failure. */
 class IdentityTest {
+    /** An idle store commits the hubs' acknowledgement within 35 s, and next advances its retention clock 30 minutes later. */
+    private static final long IDLE_EXPIRY_TIME_MS = 35_000 + 30 * 60_000;
+
     private final StoreFixture store = new StoreFixture();
     private final long milk = store.addItem("milk", 1_000);
 
@@ -148,7 +151,7 @@ class IdentityTest {
                 new StoreFixture(1, new StoreSettings(new LogSettings(10, 10_000), ReportSettings.DEFAULT));
         shortLived.addItem("milk", 100);
         sellUnits(shortLived, 10);
-        shortLived.simulator.runFor(35_000);
+        shortLived.simulator.runFor(IDLE_EXPIRY_TIME_MS);
 
         assertThat(shortLived
                         .postOperation("/v1/sales", withSequence(createBasket("milk", 1), 10))
@@ -163,6 +166,27 @@ class IdentityTest {
     }
 
     @Test
+    void retentionCountsFromTheAcknowledgementOfTheHubs() {
+        long retentionMs = 120_000;
+        StoreFixture shortLived =
+                new StoreFixture(1, new StoreSettings(new LogSettings(10, retentionMs), ReportSettings.DEFAULT));
+        shortLived.addItem("milk", 100);
+        shortLived.partitionStore();
+        sellUnits(shortLived, 10);
+        shortLived.simulator.runFor(retentionMs);
+        shortLived.reconnectStore();
+
+        sellUnits(shortLived, 1);
+        shortLived.simulator.runFor(retentionMs / 2);
+        assertThat(shortLived.get("/v1/operations/7/1").status()).isEqualTo(200);
+
+        shortLived.simulator.runFor(retentionMs);
+        sellUnits(shortLived, 1);
+        shortLived.simulator.runFor(35_000);
+        assertThat(shortLived.get("/v1/operations/7/1").getSummary()).isEqualTo("identity_expired");
+    }
+
+    @Test
     void aVoidStillRefusesItsSaleAfterTheRetentionPeriod() {
         StoreFixture shortLived =
                 new StoreFixture(1, new StoreSettings(new LogSettings(10, 10_000), ReportSettings.DEFAULT));
@@ -172,7 +196,7 @@ class IdentityTest {
                         .status())
                 .isEqualTo(201);
         sellUnits(shortLived, 10);
-        shortLived.simulator.runFor(35_000);
+        shortLived.simulator.runFor(IDLE_EXPIRY_TIME_MS);
         assertThat(shortLived.get("/v1/operations/7/1").getSummary()).isEqualTo("identity_expired");
 
         Object lines = createBasket("milk", 1).get("lines");

@@ -28,11 +28,18 @@ public record HubClient(ApiClient api) {
             long mergedPosition,
             long highestMergedPosition,
             long archivedPosition,
+            @Nullable Long pendingDirectiveCount,
+            boolean isRetiring,
             boolean isRetired,
             boolean isReplaying) {
         /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
         public boolean isArchived() {
             return archivedPosition >= highestMergedPosition;
+        }
+
+        /** A hub of release 0.2.0 omits the count. */
+        public boolean hasPendingDirectives() {
+            return pendingDirectiveCount != null && pendingDirectiveCount > 0;
         }
     }
 
@@ -119,6 +126,11 @@ public record HubClient(ApiClient api) {
                 .requireSuccess()
                 .path("is_retired")
                 .asBoolean();
+    }
+
+    /** Stops the store, which keeps its slices. */
+    public void fenceStore(int store) {
+        api.sendRequest("POST", "/v1/stores/" + store + "/fence", null).requireSuccess();
     }
 
     private int countLaggingStores() {

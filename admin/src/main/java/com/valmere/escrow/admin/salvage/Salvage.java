@@ -43,6 +43,7 @@ public final class Salvage {
     private final Consumer<String> progressListener;
     private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
     private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
+    private final Set<Integer> incompleteStores = new ConcurrentSkipListSet<>();
 
     /** @param timeout how long one store may take for one step */
     public Salvage(NodeAccess access, Duration timeout, Consumer<String> progressListener) {
@@ -97,6 +98,9 @@ public final class Salvage {
                                 false)));
 
         runAll(stores, client::checkSalvage);
+        runAll(
+                stores,
+                store -> reportMissingRange(store, Objects.requireNonNull(currentLogByStore.get(store)), stoppedLogs));
         progressListener.accept("Pausing the tills.");
         runAll(stores, this::fenceStore);
         runAll(stores, store -> {
@@ -122,6 +126,12 @@ public final class Salvage {
      * unless the store is retired.
      */
     public List<RebuiltStore> rebuildStores(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
+        mergeStoppedStores(stores, stoppedLogs);
+        return endHistories(stores);
+    }
+
+    /** The first step of {@link #rebuildStores}. The stores keep their slices. */
+    public void mergeStoppedStores(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
         runAll(stores, store -> {
             if (client.findStatus(store).isEmpty()) {
                 client.openStore(store);
@@ -129,14 +139,23 @@ public final class Salvage {
             client.rebuildStore(store, SalvageClient.MERGE_QUERY);
             salvageLogs(store, listStoppedLogs(store, stoppedLogs));
         });
+    }
+
+    /** The second step of {@link #rebuildStores}. */
+    public List<RebuiltStore> endHistories(Collection<Integer> stores) {
         return access.mapAll(stores, store -> client.rebuildStore(store, ""));
     }
 
     /**
      * Throws {@link CommandException} if a log was damaged, or if a stopped, preserved or diverged one had operations that pruned
-     * history may or may not have held.
+     * history may or may not have held, or if some of a store's positions are neither at the hubs nor in a log.
      */
     public void requireVerifiedLogs() {
+        if (!incompleteStores.isEmpty()) {
+            throw new CommandException("the stores " + incompleteStores
+                    + " have positions that neither the hubs nor any log has, so the operations there are missing. All other operations are merged."
+                    + " Give an older disk of each store to 'escrow store salvage --from', or count its stock.");
+        }
         if (!unverifiedLogs.isEmpty()) {
             throw new CommandException(
                     "the history is pruned past operations of " + String.join(", ", unverifiedLogs)
@@ -147,6 +166,22 @@ public final class Salvage {
                     "these logs are damaged: " + String.join(", ", damagedLogs)
                             + ". All that is readable in them is merged. Give the stores' other disks to --from, or compare the history with the tills' receipts.");
         }
+    }
+
+    /** Must precede the merge, which moves the hubs' positions past the range. */
+    private void reportMissingRange(int store, NamedLog currentLog, List<StoppedLog> stoppedLogs) {
+        List<SalvageSource> logs = new ArrayList<>(List.of(currentLog.source()));
+        stoppedLogs.stream()
+                .map(StoppedLog::log)
+                .filter(log -> log.getStore() == store)
+                .forEach(logs::add);
+        // The store is read first, so the hubs have at least what it has expired.
+        LogSummary summary = client.getSummary(store, client.getStatus(store));
+        MissingRanges.findMissingRange(client.getStatus(store), summary, logs).ifPresent(range -> {
+            progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
+                    + range.afterPosition() + ", through " + range.lastPosition() + ".");
+            incompleteStores.add(store);
+        });
     }
 
     /** Also opens the store at restored shards that lack it. */

@@ -49,6 +49,7 @@ final class StoreEndpoints {
             long highestMergedPosition,
             long archivedPosition,
             int openClaimCount,
+            long pendingDirectiveCount,
             long memoryUsageBytes,
             boolean isReclaimable,
             boolean isRetiring,
@@ -192,6 +193,9 @@ final class StoreEndpoints {
                         .orElseThrow(),
                 archivedPosition,
                 sessions.stream().mapToInt(SessionView::getOpenClaimCount).sum(),
+                sessions.stream()
+                        .mapToLong(session -> session.getLastDirective() - session.getAppliedDirective())
+                        .sum(),
                 sessions.stream()
                         .mapToLong(SessionView::getMemoryUsageBytes)
                         .max()

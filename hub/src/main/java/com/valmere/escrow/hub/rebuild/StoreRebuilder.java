@@ -66,7 +66,7 @@ record StoreRebuilder(
     /** @param partialRestartPoint has the target and the salvaged logs */
     CompletableFuture<RebuiltStore> rebuildStore(int store, RestartPoint partialRestartPoint) {
         return sessions.readBranches(store).thenCompose(shards -> {
-            shards.forEach(shard -> requirePartitioned(shard.getSession()));
+            shards.forEach(shard -> requirePartitioned(shard.getSession(), partialRestartPoint.getTarget()));
             return repairForksIfClosed(store, shards)
                     .thenCompose(_ -> bookLinesIfRetired(store, shards))
                     .thenCompose(_ -> readAgreedPosition(store))
@@ -91,8 +91,8 @@ record StoreRebuilder(
                 : CompletableFuture.completedFuture(null);
     }
 
-    private static void requirePartitioned(SessionView session) {
-        if (session.getIsRetiring() && !session.getIsRetired()) {
+    private static void requirePartitioned(SessionView session, RestartPoint.Target target) {
+        if (session.getIsRetiring() && !session.getIsRetired() && target != RestartPoint.Target.TARGET_NONE) {
             throw new Problem(404, "unknown_store", "there is no open or retired store " + session.getStore());
         }
         if (session.getMode() != SessionMode.SESSION_MODE_PARTITIONED) {

@@ -160,6 +160,14 @@ public final class EventLog {
         }
     }
 
+    /** Restarts the retention period of the sealed segments that end in {@code (afterPosition, lastPosition]}. */
+    public void restartRetention(long retentionTimeMs, long afterPosition, long lastPosition) {
+        sealedSegments.replaceAll(
+                segment -> segment.getEndPosition() > afterPosition && segment.getEndPosition() <= lastPosition
+                        ? segment.toBuilder().setSealedAtMs(retentionTimeMs).build()
+                        : segment);
+    }
+
     private void expireFirstSegment() {
         SegmentSummary segment = sealedSegments.removeFirst();
         for (int i = 0; i < segment.getStreamsCount(); i++) {

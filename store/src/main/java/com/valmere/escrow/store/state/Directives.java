@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Decision;
@@ -86,7 +87,7 @@ final class Directives {
             }
             case BLOCK -> session.blockedKeys.addAll(directive.getBlock().getKeysList());
             case UNBLOCK -> session.blockedKeys.removeAll(directive.getUnblock().getKeysList());
-            case DECISION -> applyDecision(directive.getDecision());
+            case DECISION -> applyDecision(session, directive.getDecision());
             case RETIREMENT -> applyRetirement(shard, session);
             case KIND_NOT_SET ->
                 throw new IllegalStateException("directive " + directive.getNumber() + " has no known kind");
@@ -191,7 +192,7 @@ final class Directives {
         }
     }
 
-    private void applyDecision(Decision decision) {
+    private void applyDecision(Session session, Decision decision) {
         PendingIntent intent = state.getIntents().removeIntent(decision.getIntentPosition());
         if (intent == null) {
             return;
@@ -207,6 +208,9 @@ final class Directives {
             case UNRECOGNIZED -> throw new IllegalStateException("unknown decision " + decision.getResultValue());
         }
         decidedIntents.add(state.appendRecord(LogRecord.newBuilder().setOutcome(outcome)));
+        if (state.isAtLeast(FormatVersion.V3)) {
+            session.extendRetirement(state.getLog().getPosition());
+        }
     }
 
     private void applyRetirement(int shard, Session session) {

@@ -153,6 +153,13 @@ public final class Session {
         isRetired = true;
     }
 
+    /** Makes a retired store report its log through {@code position}. */
+    void extendRetirement(long position) {
+        if (isRetired) {
+            retirementPosition = OptionalLong.of(position);
+        }
+    }
+
     Supplier<SessionSnapshot> captureSnapshot() {
         Supplier<SessionSnapshot.Builder> markersEncoder = soldOutMarkers.captureSnapshot();
         LongSet blocked = blockedKeys.clone();

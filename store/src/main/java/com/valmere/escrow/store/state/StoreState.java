@@ -363,16 +363,25 @@ public final class StoreState {
     }
 
     void applyProgress(Progress progress) {
+        long oldDeletablePosition = getDeletablePosition();
         archivedPosition = Math.max(archivedPosition, progress.getArchivedPosition());
-        long deletablePosition = archivedPosition;
         for (int i = 0; i < sessions.size(); i++) {
             sessions.get(i).advanceMergedPosition(progress.getMergedPositions(i));
             spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
             spending.get(i).forgetReflected(progress.getAllowanceIndexes(i));
-            deletablePosition = Math.min(deletablePosition, sessions.get(i).getMergedPosition());
         }
-        // The hubs' positions do not cover an old copy's own events.
-        log.expireSegments(retentionTimeMs, divergence.getLastPosition() > 0 ? 0 : deletablePosition);
+        if (isAtLeast(FormatVersion.V3)) {
+            // A backup of the hubs from just before this acknowledgement lacks these segments, however old they are.
+            log.restartRetention(retentionTimeMs, oldDeletablePosition, getDeletablePosition());
+        }
+        log.expireSegments(retentionTimeMs, getDeletablePosition());
+    }
+
+    /** The hubs' positions do not cover an old copy's own events. */
+    private long getDeletablePosition() {
+        return divergence.getLastPosition() > 0
+                ? 0
+                : sessions.stream().mapToLong(Session::getMergedPosition).reduce(archivedPosition, Math::min);
     }
 
     /** Only clones arrays. Encoding runs too rarely to be compiled, so it is left to the snapshot's thread. */

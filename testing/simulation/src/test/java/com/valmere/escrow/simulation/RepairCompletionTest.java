@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.util.List;
@@ -48,6 +50,28 @@ class RepairCompletionTest extends SalvageFixture {
         rebuildStore(List.of());
 
         assertThat(supplierRequestCount).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resyncFailsIfNoLogHasWhatTheBackupLacks(boolean hasOldDisks) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        List<StoppedLog> oldLogs = copyLogs();
+        rebuildStore(List.of());
+        sellItems(1, 10);
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, hasOldDisks ? oldLogs : List.of());
+
+        assertBalances(hasOldDisks ? 11 : 10);
+        if (hasOldDisks) {
+            salvage.requireVerifiedLogs();
+        } else {
+            assertThatThrownBy(salvage::requireVerifiedLogs).hasMessageContaining("the stores [1] have positions");
+        }
     }
 
     @Test

@@ -68,6 +68,23 @@ class RepairSliceTest extends SalvageFixture {
     }
 
     @Test
+    void closingStoreKeepsItsSlicesUntilItsLogsAreMerged() {
+        postOperation(1, "/v1/deliveries", ALL_STOCK);
+        simulator.runFor(UPLOAD_TIME_MS);
+        cutStore();
+        assertThat(sellAllStock(1)).isEqualTo(201);
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", false));
+
+        salvage.mergeStoppedStores(List.of(1), copyLogs());
+        callHub("POST", "/v1/stores/1/retire", Map.of("force", true));
+
+        assertThat(sellAllStock(2)).isEqualTo(409);
+        salvage.endHistories(List.of(1));
+        assertThat(callHub("GET", "/v1/items/tv", null).get("sold").asLong()).isEqualTo(STOCK);
+        assertCleanAudit();
+    }
+
+    @Test
     void rebuildReturnsTheUnspentSlices() throws IOException {
         String code = issueCard(1, 500);
         postOperation(1, "/v1/deliveries", ALL_STOCK);

@@ -4,6 +4,7 @@ import static com.valmere.escrow.systemtests.harness.CommandResult.runEscrow;
 import static com.valmere.escrow.systemtests.harness.Waits.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.deployment.NodePlacement;
@@ -13,7 +14,9 @@ import com.valmere.escrow.systemtests.harness.Distribution;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import com.valmere.escrow.systemtests.harness.Till;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -57,6 +60,45 @@ class LocalOperationsTest {
         chain.createAccount(100, 1);
         assertThat(hubs.getStore(store).mode()).isEqualTo("partitioned");
         chain.assertCleanAudit();
+    }
+
+    @Test
+    void retirementWaitsUntilThePendingDeliveryLinesAreResolved(TestChain chain) throws IOException {
+        int store = chain.runCommand("store", "add", "--region", 2, "--json")
+                .parseJson()
+                .required("store")
+                .asInt();
+        String sku = "pending-at-" + store;
+        try (DeploymentClient client = chain.getCluster().openClient()) {
+            Till till = new Till(client, store, "1");
+            chain.getLinks().cutStores(List.of(store));
+            waitForMode(
+                    () -> till.getApi().getJson("/v1/status").required("mode").asString(), "partitioned");
+            till.getApi()
+                    .sendRequest(
+                            "POST",
+                            "/v1/deliveries",
+                            till.createBody(Map.of("lines", List.of(Till.createLine(sku, 30)))))
+                    .requireSuccess();
+            chain.getLinks().healStores(List.of(store));
+            waitForMode(
+                    () -> till.getApi().getJson("/v1/status").required("mode").asString(), "connected");
+        }
+
+        assertThat(chain.runCommand("store", "retire", "--store", store).requireFailure(1))
+                .contains("pending delivery lines", sku);
+
+        chain.getHubs().putItem(sku, Map.of("name", sku));
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> chain.getHubs().getItem(sku).onHand() == 30))
+                .isTrue();
+        chain.runCommand("store", "retire", "--store", store).requireSuccess();
+    }
+
+    private static void waitForMode(Supplier<String> mode, String expectedMode) {
+        assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> mode.get().equals(expectedMode)))
+                .isTrue();
     }
 
     /** What systemd relies on. */

@@ -101,8 +101,10 @@ public final class Rebuilds {
         if (session == null) {
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
+        boolean keepsSlices =
+                settings.isAtLeast(FormatVersion.V3) && restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
         if (session.isLive()
-                || isAwaitingRetirement(session)
+                || (isAwaitingRetirement(session) && !keepsSlices)
                 || report.getStartPosition() != session.getCursor()
                 || report.getEndPosition() != restartPoint.getPosition()
                 || restartPoint.getEpoch() <= session.getEpoch()
@@ -110,8 +112,6 @@ public final class Rebuilds {
             return Results.ofConflict("the session of store " + report.getStore() + " changed during the rebuild");
         }
         int unusedIndex = findUnusedRebuild(session);
-        boolean keepsSlices =
-                settings.isAtLeast(FormatVersion.V3) && restartPoint.getTarget() == RestartPoint.Target.TARGET_NONE;
         Optional<String> defect = reportMerger.mergeFinalReport(session, report, restartPoint.getEpoch(), keepsSlices);
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());

@@ -1,0 +1,56 @@
+package com.valmere.escrow.admin.salvage;
+
+import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.rebuild.SalvageStatus;
+import com.valmere.escrow.protocol.block.RangeDigest;
+import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.SalvageSource;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds positions that a store's log has expired or never had, and that restored hubs and the other logs lack too. */
+final class MissingRanges {
+    record Range(long afterPosition, long lastPosition) {}
+
+    private MissingRanges() {}
+
+    /** Returns the range from the first such position to the start of the store's log, which {@code summary} describes. */
+    static Optional<Range> findMissingRange(SalvageStatus hubs, LogSummary summary, List<SalvageSource> logs) {
+        long lastPosition = summary.minArchivedPosition();
+        // A salvage position is in no log, although its operation may be.
+        if (Generations.isSalvagePosition(lastPosition)) {
+            return Optional.empty();
+        }
+        long minCursor = hubs.sessions().stream()
+                .mapToLong(SalvageStatus.ShardSession::cursor)
+                .min()
+                .orElseThrow();
+        long position =
+                Math.max(Generations.getGenerationStart(lastPosition), Math.max(hubs.archivedPosition(), minCursor));
+        while (position < lastPosition) {
+            long coveredPosition = findCoveredPosition(logs, position, lastPosition);
+            if (coveredPosition == position) {
+                return Optional.of(new Range(position, lastPosition));
+            }
+            position = coveredPosition;
+        }
+        return Optional.empty();
+    }
+
+    /** Returns a position through which one of {@code logs} has every event after {@code afterPosition}. */
+    private static long findCoveredPosition(List<SalvageSource> logs, long afterPosition, long lastPosition) {
+        try {
+            for (SalvageSource log : logs) {
+                RangeDigest range = log.readDigest(afterPosition, lastPosition);
+                if (range.afterPosition() == afterPosition && range.lastPosition() > afterPosition) {
+                    return range.lastPosition();
+                }
+            }
+            return afterPosition;
+        } catch (IOException e) {
+            throw new CommandException("cannot read a log after position " + afterPosition + ": " + e.getMessage(), e);
+        }
+    }
+}

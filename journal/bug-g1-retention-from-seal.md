@@ -1,0 +1,23 @@
+# G1: a backup younger than seven days lost sales
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A store was cut off for four days, and the hubs were backed up just before the heal. A restore six days later lost
+20 of 20 sales from the start of the cut, and the resync said that every operation was merged.
+
+**Cause.** A segment expired seven days after it was sealed, even if the hubs had acknowledged it only days later. The resync
+did not compare the start of the log with the end of the restored history.
+
+**Fix.** From format version 3 on, the `Progress` command that acknowledges a sealed segment restarts its retention period. Before
+the fence, a salvage looks for positions that precede the store's log, and that neither the hubs nor a `--from` log has. It prints
+them, merges the rest, and exits 1. That finding is not stored, so only the first run reports it. It does not cover
+operations that an earlier salvage appended, because no log has their positions.
+
+**Cost.** A store keeps the events of a cut, or from before a salvage, up to seven days longer.
+
+**Tests.** `IdentityTest.retentionCountsFromTheAcknowledgementOfTheHubs` and
+`RepairCompletionTest.resyncFailsIfNoLogHasWhatTheBackupLacks`.
+
+**Changed tests.** `anExpiredIdentityIsNeverAppliedAgain` and `aVoidStillRefusesItsSaleAfterTheRetentionPeriod` of `IdentityTest`
+expected a segment to expire in the very command that acknowledged it, which is this bug. They now wait for an idle store's next
+`Progress` command, with the same assertions.
