@@ -230,6 +230,23 @@ class SessionTest {
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
     }
 
+    @Test
+    void overrunOfARetiredStoreIsCompensatedAlthoughItReportedADelivery() {
+        chain.setOversellLimit(key, 100);
+        chain.cutStore(store);
+        store.credit(key, 5, true);
+        retireStore(true);
+        assertThat(chain.sellUnits(chain.getStore(2), key, 20)).isTrue();
+        store.beginRecovery();
+        chain.mergeReport(store.createReport(Integer.MAX_VALUE));
+        assertThat(chain.sellUnits(chain.getStore(2), key, 5)).isTrue();
+        assertThat(store.spend(key, 2)).isTrue();
+
+        chain.healStore(store);
+
+        assertThat(chain.getItem(key).getCompensated()).isEqualTo(2);
+    }
+
     private void retireStore(boolean isForced) {
         chain.apply(LedgerCommand.newBuilder()
                 .setRetireStore(RetireStore.newBuilder().setStore(1).setIsForced(isForced)));

@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.ledger.stock.Counts;
 import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.ledger.table.Quantities;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.KeySums;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -80,8 +81,11 @@ public final class SumApplier {
     /** Returns the units that the store has received or counted. */
     private long applySum(Escrow escrow, KeySum sum) {
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
-        boolean isOverdrawn =
-                sum.overdraft > 0 || (sum.spent > 0 && sum.spent > escrow.getHeld(session) + sum.retained);
+        // Its record may have grown again since, but by standby units, which other stores can have sold too.
+        boolean isRecordDropped =
+                session.isRetired() && parts.counts().settings().isAtLeast(FormatVersion.V3);
+        boolean isOverdrawn = sum.overdraft > 0
+                || (sum.spent > 0 && (isRecordDropped || sum.spent > escrow.getHeld(session) + sum.retained));
         long heldChange = sum.retained - sum.spent - sum.released;
         if (heldChange != 0 || sum.standbyChange != 0) {
             session.changeSlice(escrow, heldChange, sum.standbyChange);
