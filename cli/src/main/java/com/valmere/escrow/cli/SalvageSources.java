@@ -6,7 +6,9 @@ import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
+import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.localcluster.LocalCluster;
+import com.valmere.escrow.node.ChainIdFile;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -38,9 +40,34 @@ final class SalvageSources {
     }
 
     /** Reads the directories of {@code --from}. Unlike a local cluster's own, each must be readable. */
-    void addNamedDirectories(StoppedDirectories stopped) throws IOException {
+    void addNamedDirectories(StoppedDirectories stopped, DirectoryOption directory) throws IOException {
         for (Path dataDirectory : dataDirectories) {
+            if (ChainIdFile.isFromOtherChain(
+                    dataDirectory, directory.getDirectory().readSecrets().giftCardSecret())) {
+                throw new CommandException(
+                        dataDirectory + " is from another chain than " + directory.path + ". If only its file "
+                                + ChainIdFile.FILE_NAME + " is damaged, pass a copy without that file.");
+            }
             stopped.addDirectory(dataDirectory, false);
+        }
+    }
+
+    /** Returns the directories of {@code --from}, each of which must belong to one of {@code stores}. */
+    StoppedDirectories readNamedDirectories(DirectoryOption directory, Collection<Integer> stores) throws IOException {
+        StoppedDirectories stopped =
+                new StoppedDirectories(directory.readDeployment().settings().shardCount());
+        try {
+            addNamedDirectories(stopped, directory);
+            for (StoppedLog named : stopped.getLogs()) {
+                if (!stores.contains(named.log().getStore())) {
+                    throw new CommandException(named.name() + " is a directory of store "
+                            + named.log().getStore() + ", expected one of " + stores + ".");
+                }
+            }
+            return stopped;
+        } catch (IOException | RuntimeException e) {
+            stopped.close();
+            throw e;
         }
     }
 

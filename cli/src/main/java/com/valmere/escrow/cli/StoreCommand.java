@@ -8,6 +8,7 @@ import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.runtime.NodeId;
@@ -192,7 +193,9 @@ final class StoreCommand {
                     throw new InvalidArgumentException("the chain has no store " + store + ".");
                 }
                 if (isLost) {
-                    retireLostStore(client, hubs);
+                    try (StoppedDirectories stopped = sources.readNamedDirectories(directory, List.of(store))) {
+                        retireLostStore(client, hubs, stopped);
+                    }
                 } else if (isForced) {
                     retireStore(client, () -> hubs.retireStore(store, true));
                     getOutput()
@@ -231,7 +234,8 @@ final class StoreCommand {
         }
 
         /** The store keeps its slices until its logs are merged, because those may have spent them. */
-        private void retireLostStore(DeploymentClient client, HubClient hubs) throws IOException {
+        private void retireLostStore(DeploymentClient client, HubClient hubs, StoppedDirectories stopped)
+                throws IOException {
             HubClient.Store status = hubs.getStore(store);
             if (!status.isRetiring() && !status.isRetired()) {
                 hubs.fenceStore(store);
@@ -240,7 +244,7 @@ final class StoreCommand {
                 hubs.retireStore(store, true);
             }
             stopNodes(client.getDeployment());
-            Salvage salvage = StoreRebuildCommand.mergeLogs(client, directory, sources, List.of(store), getOutput());
+            Salvage salvage = StoreRebuildCommand.mergeLogs(client, directory, stopped, List.of(store), getOutput());
             retireStore(client, () -> hubs.retireStore(store, true));
             StoreRebuildCommand.endHistories(salvage, List.of(store), getOutput());
             StoreRebuildCommand.recordGapAdjustments(client, getOutput());

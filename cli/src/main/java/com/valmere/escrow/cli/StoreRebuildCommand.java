@@ -57,7 +57,8 @@ final class StoreRebuildCommand extends BaseCommand {
     @Override
     void execute() throws IOException {
         directory.requireStores(stores.stores());
-        try (DeploymentClient client = directory.openClient()) {
+        try (DeploymentClient client = directory.openClient();
+                StoppedDirectories stopped = sources.readNamedDirectories(directory, stores.stores())) {
             List<NodePlacement> nodes = listLostNodes(client);
             LocalCluster cluster = LocalCluster.isLocalCluster(directory.path) ? directory.openCluster() : null;
             if (cluster != null) {
@@ -70,7 +71,7 @@ final class StoreRebuildCommand extends BaseCommand {
                         store -> SalvageSources.requireNoPreservedLogs(
                                 client, store, "Stop it, and give its data directory to --from."));
             }
-            Salvage salvage = mergeLogs(client, directory, sources, stores.stores(), getOutput());
+            Salvage salvage = mergeLogs(client, directory, stopped, stores.stores(), getOutput());
             endHistories(salvage, stores.stores(), getOutput());
             if (cluster != null) {
                 startNewNodes(cluster, nodes);
@@ -148,18 +149,14 @@ final class StoreRebuildCommand extends BaseCommand {
     static Salvage mergeLogs(
             DeploymentClient client,
             DirectoryOption directory,
-            SalvageSources sources,
+            StoppedDirectories stopped,
             Collection<Integer> stores,
             PrintWriter output)
             throws IOException {
-        try (StoppedDirectories stopped =
-                new StoppedDirectories(client.getDeployment().settings().shardCount())) {
-            sources.addNamedDirectories(stopped);
-            SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
-            Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
-            salvage.mergeStoppedStores(stores, stopped.getLogs());
-            return salvage;
-        }
+        SalvageSources.addLocalDirectories(stopped, directory, stores, true, output);
+        Salvage salvage = new Salvage(new DeploymentAccess(client), STEP_TIMEOUT, output::println);
+        salvage.mergeStoppedStores(stores, stopped.getLogs());
+        return salvage;
     }
 
     static void endHistories(Salvage salvage, Collection<Integer> stores, PrintWriter output) {

@@ -63,7 +63,7 @@ abstract class StoreRestartCommand extends BaseCommand {
             if (!openStores.containsAll(stores)) {
                 throw new CommandException("the deployment lacks one of the stores " + formatList(stores) + ".");
             }
-            sources.addNamedDirectories(stopped);
+            sources.addNamedDirectories(stopped, directory);
             stopped.listStores().stream().filter(openStores::contains).forEach(stores::add);
             Set<Integer> retiredStores = new TreeSet<>(stopped.listStores());
             retiredStores.removeAll(openStores);

@@ -66,6 +66,9 @@ public final class NodeMain {
         byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
                 .giftCardSecret();
         NodeProcess process = new NodeProcess(config, NodeMain::halt);
+        if (config.id().role() == NodeId.Role.STORE) {
+            ChainIdFile.writeIfAbsent(Path.of(config.dataDirectory()), giftCardSecret);
+        }
         process.start(context -> startNode(context, process, config, raftSettings, giftCardSecret));
         return process;
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -30,10 +31,8 @@ public final class CatalogRecovery {
     public List<String> createMissingItems(Collection<Integer> stores) {
         int shardCount =
                 hubs.api().getJson("/v1/status").required("shard_count").asInt();
-        List<String> hubSkus = hubs.streamList("/v1/items", "items", QueryParameters.MAX_LIMIT)
-                .map(item -> item.required("sku").asString())
-                .toList();
-        List<List<String>> missingByShard = IntStream.rangeClosed(1, shardCount)
+        List<String> hubSkus = listHubSkus();
+        List<List<String>> tailByShard = IntStream.rangeClosed(1, shardCount)
                 .mapToObj(shard -> findMissingSkus(
                         stores,
                         shard,
@@ -41,9 +40,24 @@ public final class CatalogRecovery {
                                 .filter(sku -> Skus.getShard(sku, shardCount) == shard)
                                 .toList()))
                 .toList();
+        if (tailByShard.stream().allMatch(List::isEmpty)) {
+            return List.of();
+        }
+        // A store also has the items that were created since the first listing.
+        Set<String> currentSkus = Set.copyOf(listHubSkus());
+        List<List<String>> missingByShard = tailByShard.stream()
+                .map(skus ->
+                        skus.stream().filter(sku -> !currentSkus.contains(sku)).toList())
+                .toList();
         ParallelTasks.runAll(
                 missingByShard, shardCount, skus -> skus.forEach(sku -> hubs.putItem(sku, Map.of("name", ""))));
         return missingByShard.stream().flatMap(List::stream).toList();
+    }
+
+    private List<String> listHubSkus() {
+        return hubs.streamList("/v1/items", "items", QueryParameters.MAX_LIMIT)
+                .map(item -> item.required("sku").asString())
+                .toList();
     }
 
     private List<String> findMissingSkus(Collection<Integer> stores, int shard, List<String> hubSkus) {

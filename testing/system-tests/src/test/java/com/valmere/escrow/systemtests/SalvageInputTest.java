@@ -1,0 +1,80 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.admin.salvage.CatalogRecovery;
+import com.valmere.escrow.node.ChainIdFile;
+import com.valmere.escrow.replication.replica.RaftReplicaFactory;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.systemtests.harness.ChainExtension;
+import com.valmere.escrow.systemtests.harness.TestChain;
+import com.valmere.escrow.transport.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A salvage takes nothing from the wrong disk, and overwrites nothing that the hubs already have. */
+@ExtendWith(ChainExtension.class)
+class SalvageInputTest {
+    @Test
+    void directoryOfAnotherChainIsRefused(TestChain chain, @TempDir Path directory) throws IOException {
+        RaftReplicaFactory.formatDisk(LocalDisk.open(directory), NodeId.ofStore(1, 1));
+        ChainIdFile.writeIfAbsent(directory, new byte[32]);
+
+        assertThat(chain.runCommand("store", "salvage", "--from", directory, "--dry-run")
+                        .requireFailure(1))
+                .contains(directory + " is from another chain");
+        Path ownDirectory = chain.getCluster()
+                .getDirectory()
+                .getDataDirectory(chain.getClient().getDeployment().getNode(NodeId.ofStore(1, 1)));
+        assertThat(ChainIdFile.isFromOtherChain(ownDirectory, new byte[32])).isTrue();
+        assertThat(ChainIdFile.isFromOtherChain(
+                        ownDirectory,
+                        chain.getCluster().getDirectory().readSecrets().giftCardSecret()))
+                .isFalse();
+    }
+
+    @Test
+    void directoryOfAnotherStoreIsRefusedBeforeTheRetirement(TestChain chain, @TempDir Path directory)
+            throws IOException {
+        RaftReplicaFactory.formatDisk(LocalDisk.open(directory), NodeId.ofStore(2, 1));
+
+        assertThat(chain.runCommand("store", "retire", "--store", 1, "--lost", "--from", directory)
+                        .requireFailure(1))
+                .contains(directory + " is a directory of store 2");
+        chain.waitForMode(1, "connected");
+    }
+
+    @Test
+    void itemThatIsCreatedDuringTheComparisonKeepsItsName(TestChain chain) {
+        String sku = "new-" + TestChain.createUniqueNumber();
+        // The comparison reads this list after the hubs' catalog, and before the store's.
+        List<Integer> stores = new AbstractList<>() {
+            private boolean isItemCreated;
+
+            @Override
+            public Integer get(int index) {
+                if (!isItemCreated) {
+                    isItemCreated = true;
+                    chain.getHubs().putItem(sku, Map.of("name", "Figs"));
+                    chain.getHubs().waitForPropagation();
+                }
+                return 1;
+            }
+
+            @Override
+            public int size() {
+                return 1;
+            }
+        };
+
+        assertThat(new CatalogRecovery(chain.getClient()).createMissingItems(stores))
+                .isEmpty();
+        assertThat(chain.getHubs().getItem(sku).name()).isEqualTo("Figs");
+    }
+}
