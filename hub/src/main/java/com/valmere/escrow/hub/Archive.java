@@ -2,6 +2,7 @@ package com.valmere.escrow.hub;
 
 import com.valmere.escrow.hub.ledger.Ledger;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -56,7 +57,11 @@ public final class Archive {
                         () -> handler.prepareHandler(request).handleRequest(request))));
     }
 
-    /** Returns whether the node started with an empty disk, and still lacks a part of its peers' history. */
+    void trackRefill(Replica<?> replica) {
+        service.trackRefill(replica);
+    }
+
+    /** Returns whether the node has rejoined its shard, and still lacks a part of its peers' history. */
     boolean isRefilling() {
         return service.isRefilling();
     }

@@ -22,6 +22,7 @@ import com.valmere.escrow.hub.feed.FeedReader;
 import com.valmere.escrow.hub.rebuild.RecoveryService;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.hub.wire.HistoryResponse;
+import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -76,7 +77,6 @@ final class ArchiveService {
         reversals = new ReversalScanner(context, storage, client, barrier, deleter::getRevision);
         reversals.start();
         refill = new ArchiveRefill(context, storage, rpc);
-        refill.start();
         rpc.serve(this::handleRequest);
     }
 
@@ -95,6 +95,11 @@ final class ArchiveService {
         feedEndpoint.registerRoutes(routes);
         auditEndpoint.registerRoutes(routes);
         discrepancyEndpoint.registerRoutes(routes);
+    }
+
+    /** Call it on the replica's event loop. */
+    void trackRefill(Replica<?> replica) {
+        refill.start(replica);
     }
 
     /** Thread-safe. */

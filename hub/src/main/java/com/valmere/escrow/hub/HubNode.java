@@ -57,7 +57,6 @@ public final class HubNode implements Node {
         this.ledger = new Ledger(
                 context.id().group(), context.shardCount(), settings.initialStoreCount(), openRecordFile(context));
         AllowancePublisher allowances = AllowancePublisher.start(context, archiveContext, ledger);
-        ArchiveRefill.writeMarkerIfEmpty(context);
         this.replica = replicaFactory.startReplica(ledger);
 
         CommandSubmitter submitter = new CommandSubmitter(context, replica, ledger);
@@ -69,6 +68,7 @@ public final class HubNode implements Node {
         RestoreMarker.recordIfPresent(context, replica, submitter, router);
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
         this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
+        archive.trackRefill(replica);
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);

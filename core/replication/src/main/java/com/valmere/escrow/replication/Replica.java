@@ -70,6 +70,12 @@ public interface Replica<R> {
     /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */
     void addLeadershipListener(Runnable listener);
 
+    /**
+     * Adds a listener for the finding that this node's disk may lack data that the node once held, as an empty disk or an
+     * old copy does. It runs at once if the node is already catching up for that reason.
+     */
+    default void addRejoinListener(Runnable listener) {}
+
     /** Returns whether this node leads, and {@code member} is a follower that keeps up and could take over. */
     boolean isHealthySuccessor(NodeId member);
 

@@ -234,6 +234,22 @@ class ForkTest {
         group.awaitConvergence();
 
         assertThat(lagging.readPreservedIds()).containsExactly(1L, 2L, 3L);
+        assertThat(new PreservedDirectories(lagging.getDisk()).listNames()).noneMatch(PreservedDirectories::isFork);
+    }
+
+    @Test
+    void aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered() throws IOException {
+        startGroup(1);
+        group.simulator.getNetwork().isolate(intact.getId()::equals);
+        group.submitCommand(intact, TestGroup.COMMAND_SIZE_BYTES);
+        group.simulator.runFor(5_000);
+        group.commitCommands(1);
+
+        group.simulator.getNetwork().healAll();
+        group.awaitConvergence();
+
+        assertThat(intact.stateMachine.ids).containsExactly(1L, 2L, 3L, 5L);
+        assertThat(new TruncatedEntries(intact.getDisk()).listNames()).isEmpty();
     }
 
     @Test

@@ -184,6 +184,30 @@ class RejoinGateTest {
     }
 
     @Test
+    void aFormattedReplacementDoesNotVoteForALaggingNode() throws IOException {
+        // A new disk holds no record number of the other follower.
+        c.host.crash();
+        c.host.wipeDisk();
+        c.start();
+        group.awaitConvergence();
+        group.simulator.runFor(1_000);
+        c.host.crash();
+        group.commitCommands(3);
+        a.host.crash();
+        b.host.crash();
+        b.host.wipeDisk();
+        RaftReplicaFactory.formatDisk(b.getDisk(), b.getId());
+
+        b.start();
+        c.start();
+
+        assertNoLeaderIsElected();
+        a.start();
+        group.awaitConvergence();
+        assertThat(b.stateMachine.ids).hasSize(3);
+    }
+
+    @Test
     void refusesAnotherNodesDirectoryAndASecondFormat() {
         b.host.crash();
         b.host.replaceDisk(c.getDisk().copy());

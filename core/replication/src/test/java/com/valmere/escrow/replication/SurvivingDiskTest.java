@@ -118,6 +118,27 @@ class SurvivingDiskTest {
     }
 
     @Test
+    void electsALeaderAfterAPowerLossOfTheSourceAndTheRefillingNode() throws IOException {
+        for (int seed = 1; seed <= 10; seed++) {
+            startGroup(seed, RaftSettings.STORE);
+            Member refilling = peers.getFirst();
+            peers.getLast().host.crash();
+            restartEmpty(refilling);
+            promoteSurvivor();
+            survivor.host.setSyncTimeMs(20);
+            group.simulator.runUntil(() -> refilling.stateMachine.ids.size() == group.acknowledgedIds.size());
+
+            survivor.host.losePower();
+            refilling.host.losePower();
+            survivor.start();
+            refilling.start();
+
+            group.awaitConvergence();
+            assertThat(group.awaitLeader().stateMachine.ids).isEqualTo(group.acknowledgedIds);
+        }
+    }
+
+    @Test
     void refusesToPromoteAnEmptyDisk() {
         startGroup(RaftSettings.STORE);
         restartEmpty(survivor);

@@ -8,8 +8,9 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * The latest requests that a till sent while another request had their identity. They have no outcome, so only this set
- * distinguishes them from a request that a lost branch accepted before the till reused its identity. Not thread-safe.
+ * The latest requests that a till sent while another request had their identity, or, from format version 3, that the store
+ * rejected for an expired identity or for its limit of tills. They have no outcome, so only this set distinguishes them from
+ * a request that a lost branch accepted. Not thread-safe.
  */
 public final class RecentConflicts {
     static final int MAX_REQUEST_COUNT = 16_384;

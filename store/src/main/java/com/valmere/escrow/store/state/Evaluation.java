@@ -47,10 +47,9 @@ final class Evaluation {
 
     Result applyAttempt() {
         Result earlierResult = findEarlierResult();
-        if (earlierResult == Result.Rejected.IDEMPOTENCY_CONFLICT
-                && state.isUpgraded()
-                && !attempt.getIsSpeculative()) {
-            state.getLog().getConflicts().addRequest(identity, attempt.getFingerprint());
+        if ((earlierResult == Result.Rejected.IDEMPOTENCY_CONFLICT && state.isUpgraded())
+                || (earlierResult == Result.Rejected.IDENTITY_EXPIRED && state.isAtLeast(FormatVersion.V3))) {
+            recordRejection();
         }
         if (earlierResult != null) {
             return earlierResult;
@@ -58,6 +57,9 @@ final class Evaluation {
         boolean isVoid = request.getType() == EncodedRequest.Type.TYPE_VOID;
         if (!canAddTill(identity.till())
                 || (isVoid && !canAddTill(request.getOriginal().getTill()))) {
+            if (state.isAtLeast(FormatVersion.V3)) {
+                recordRejection();
+            }
             return Result.Rejected.TOO_MANY_TILLS;
         }
         Operation operation = RequestCodec.decodeOperation(request);
@@ -104,6 +106,13 @@ final class Evaluation {
                     : Result.Rejected.IDEMPOTENCY_CONFLICT;
         }
         return state.getLog().isExpired(identity) ? Result.Rejected.IDENTITY_EXPIRED : null;
+    }
+
+    /** A rejection has no outcome, so only this shows that the till has an answer to a request in doubt. */
+    private void recordRejection() {
+        if (!attempt.getIsSpeculative()) {
+            state.getLog().getConflicts().addRequest(identity, attempt.getFingerprint());
+        }
     }
 
     private boolean canAddTill(String till) {

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TillLimitTest {
+    private static final int FINGERPRINT = 7;
+
     private final MachineFixture store = new MachineFixture();
 
     @ParameterizedTest
@@ -50,9 +52,33 @@ class TillLimitTest {
         assertThat(deliverMilk("monday")).isEqualTo(Result.Rejected.IDENTITY_EXPIRED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void aRejectionWithoutAnOutcomeIsRecordedFromVersion3(int formatVersion, boolean isRecorded) {
+        store.formatVersion = formatVersion;
+        store.changeMode(Mode.RECOVERY);
+        store.applyDirective(
+                Directive.newBuilder().setCatalogPage(CatalogPage.newBuilder().addSkus("milk")));
+        EventLog log = store.getState().getLog();
+        deliverMilk("monday");
+        log.expireSegments(LogSettings.DEFAULT.retentionMs(), log.getPosition());
+        log.expireSegments(2 * LogSettings.DEFAULT.retentionMs(), log.getPosition());
+        for (int till = 0; till < EventLog.MAX_TILL_COUNT; till++) {
+            log.reserveIdentity(new Identity("till-" + till, 1));
+        }
+
+        assertThat(deliverMilk("monday")).isEqualTo(Result.Rejected.IDENTITY_EXPIRED);
+        assertThat(deliverMilk("tuesday")).isEqualTo(Result.Rejected.TOO_MANY_TILLS);
+
+        for (String till : List.of("monday", "tuesday")) {
+            assertThat(log.getConflicts().hasRequest(new Identity(till, 1), FINGERPRINT))
+                    .isEqualTo(isRecorded);
+        }
+    }
+
     private Result deliverMilk(String till) {
         Attempt.Builder attempt = store.createAttempt(new Operation.Delivery(List.of(new Line(0, 1, Line.NO_PRICE))));
-        return store.applyAttempt(attempt.setRequest(
-                attempt.getRequest().toBuilder().setTill(till).setSequence(1)));
+        return store.applyAttempt(attempt.setFingerprint(FINGERPRINT)
+                .setRequest(attempt.getRequest().toBuilder().setTill(till).setSequence(1)));
     }
 }

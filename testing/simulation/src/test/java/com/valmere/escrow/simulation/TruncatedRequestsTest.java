@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -202,6 +203,22 @@ class TruncatedRequestsTest extends SalvageFixture {
         rebuildStore(copyLogs());
 
         assertRecovered(STOCK + 1);
+    }
+
+    /** Expected to fail: the disks cannot show that the sale was never acknowledged. */
+    @Test
+    void anAbandonedSaleOfACrashedLeaderIsNotBooked() {
+        appendSaleWithoutCommit();
+        sellItems(1, STOCK);
+        restartLeader();
+
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        long soldQuantity = callHub("GET", "/v1/items/apple", null).get("sold").asLong();
+        assertThatThrownBy(() -> assertThat(soldQuantity).isEqualTo(STOCK))
+                .as("a known bug; once it is fixed, keep only the inner assertion")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -53,6 +53,18 @@ public final class DiskTrust {
      * Trusts a directory whose log is durable up to {@code recordNumber}. A trusted one changes its role atomically.
      */
     public void markTrusted(TrustRecord.Role role, long recordNumber) throws IOException {
+        writeRecord(TrustRecord.newBuilder().setRole(role), recordNumber);
+    }
+
+    void markRefilling(int startTerm, long recordNumber) throws IOException {
+        writeRecord(
+                TrustRecord.newBuilder()
+                        .setRole(TrustRecord.Role.ROLE_REFILLING)
+                        .setRefillStartTerm(startTerm),
+                recordNumber);
+    }
+
+    private void writeRecord(TrustRecord.Builder role, long recordNumber) throws IOException {
         recordProgress(recordNumber);
         progressDirectory.syncDirectory();
         if (!disk.exists(MARKER_FILE)) {
@@ -62,10 +74,8 @@ public final class DiskTrust {
                 marker.sync();
             }
         }
-        TrustRecord trustRecord = TrustRecord.newBuilder()
-                .setNodeId(id.toString())
+        TrustRecord trustRecord = role.setNodeId(id.toString())
                 .setMarkerStamp(disk.getChangeStamp(MARKER_FILE))
-                .setRole(role)
                 .build();
         MessageFiles.writeMessage(disk, TRUST_RECORD_FILE, trustRecord);
     }
@@ -76,7 +86,8 @@ public final class DiskTrust {
     }
 
     /** Returns null unless the directory, whose log ends at {@code recordNumber}, is trusted. */
-    TrustRecord.@Nullable Role findTrustedRole(long recordNumber) throws IOException {
+    @Nullable
+    TrustRecord findTrustRecord(long recordNumber) throws IOException {
         TrustRecord trustRecord = MessageFiles.readMessage(disk, TRUST_RECORD_FILE, TrustRecord.parser());
         if (trustRecord == null
                 || !disk.exists(MARKER_FILE)
@@ -85,7 +96,7 @@ public final class DiskTrust {
         }
         boolean hasLostRecords = progressDirectory.listFiles().stream()
                 .anyMatch(name -> name.matches("\\d{1,18}") && Long.parseLong(name) > recordNumber);
-        return hasLostRecords ? null : trustRecord.getRole();
+        return hasLostRecords ? null : trustRecord;
     }
 
     /** Names the progress file after the durable {@code recordNumber}. It is a lower bound, so it needs no sync. */

@@ -50,17 +50,20 @@ public final class ForkDetector {
         };
     }
 
-    /** Returns whether the snapshot contradicts a committed entry, or no longer records the range to compare it with. */
-    public boolean mayBeForked(SnapshotManifest manifest) {
+    /** Returns whether the snapshot contradicts a committed entry. */
+    public boolean isForked(SnapshotManifest manifest) {
+        List<EntryRange> ranges = manifest.getLineageList();
+        return isForked(
+                ranges.isEmpty() ? List.of(createRange(manifest.getIndex(), manifest.getTerm())) : ranges,
+                manifest.getIndex(),
+                manifest.getIndex());
+    }
+
+    /** Returns whether the snapshot no longer records the range to compare the last committed entry with. */
+    public boolean isUnverifiable(SnapshotManifest manifest) {
         List<EntryRange> ranges = manifest.getLineageList();
         long index = Math.min(log.getCommitIndex(), manifest.getIndex());
-        boolean isUnverifiable =
-                index > 0 && ranges.size() >= Lineage.RETAINED_RANGE_COUNT && Lineage.findRange(ranges, index) == null;
-        return isUnverifiable
-                || isForked(
-                        ranges.isEmpty() ? List.of(createRange(manifest.getIndex(), manifest.getTerm())) : ranges,
-                        manifest.getIndex(),
-                        manifest.getIndex());
+        return index > 0 && ranges.size() >= Lineage.RETAINED_RANGE_COUNT && Lineage.findRange(ranges, index) == null;
     }
 
     /** Call it after the log has been emptied. */

@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * The histories that a node has abandoned because they had forked from its group's, because their log was damaged, or
- * because their download was not completed. Each is laid out like a data directory. The replica never deletes one.
- * Blocking and thread-safe.
+ * The histories that a node has abandoned because they had forked from its group's or were too old to compare with it,
+ * because their log was damaged, or because their download was not completed. Each is laid out like a data directory. The
+ * replica never deletes one. Blocking and thread-safe.
  *
  * <p>An empty file beside each directory says whether it is pending or complete.
  */
@@ -20,6 +20,7 @@ public final class PreservedDirectories {
 
     private static final String DAMAGED_SUFFIX = "-damaged";
     private static final String DOWNLOAD_SUFFIX = "-download";
+    private static final String UNVERIFIED_SUFFIX = "-unverified";
     private static final String PENDING_SUFFIX = ".pending";
     private static final String COMPLETE_SUFFIX = ".complete";
     private static final List<String> SUBDIRECTORIES = List.of(
@@ -59,7 +60,7 @@ public final class PreservedDirectories {
 
     /** Returns false for a directory that was preserved only because it may have forked. */
     public static boolean isFork(String name) {
-        return !name.endsWith(DAMAGED_SUFFIX) && !name.endsWith(DOWNLOAD_SUFFIX);
+        return !name.endsWith(DAMAGED_SUFFIX) && !name.endsWith(DOWNLOAD_SUFFIX) && !name.endsWith(UNVERIFIED_SUFFIX);
     }
 
     /** Deletes a directory whose commands have been recovered. */
@@ -74,8 +75,9 @@ public final class PreservedDirectories {
     }
 
     /** Moves the log, the snapshot and the state files to a new directory. Nothing may write to them meanwhile. */
-    public void preserveData(long wallTimeMs) throws IOException {
-        moveToNewDirectory(wallTimeMs, RaftLog.hasQuarantinedFiles(dataDirectory) ? DAMAGED_SUFFIX : "");
+    public void preserveData(long wallTimeMs, boolean isForkProven) throws IOException {
+        String intactSuffix = isForkProven ? "" : UNVERIFIED_SUFFIX;
+        moveToNewDirectory(wallTimeMs, RaftLog.hasQuarantinedFiles(dataDirectory) ? DAMAGED_SUFFIX : intactSuffix);
     }
 
     /** Moves the state files of an incomplete snapshot download, if any, to a new directory. */

@@ -7,6 +7,7 @@ import com.valmere.escrow.replication.log.CorruptLogException;
 import com.valmere.escrow.replication.log.RaftLog;
 import com.valmere.escrow.replication.wire.PeerStatus;
 import com.valmere.escrow.replication.wire.PeerStatusRequest;
+import com.valmere.escrow.replication.wire.RaftEnvelope;
 import com.valmere.escrow.replication.wire.TrustRecord;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Disk;
@@ -14,7 +15,9 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -29,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * (start)     -> REFILLING    the same, and the node was refilling
  * (start)     -> CLOSED       otherwise
  * (any)       -> CLOSED       a peer has witnessed a log record that this disk lacks
+ * OPEN        -> CLOSED       the log is empty, and a candidate has committed entries
  * CLOSED      -> CATCHING_UP  both peers are intact and have told their terms, of which the node adopts the higher
  * CLOSED      -> OPEN         the directories are formatted, and no member has ever begun a term
  * CLOSED      -> OPEN         both peers are refilling, so they have chosen this node's history
@@ -69,11 +73,12 @@ public final class RejoinGate {
     private final ProgressRecorder progressRecorder;
     private final Rpc<PeerStatusRequest, PeerStatus> rpc;
     private final Map<NodeId, PeerStatus> peerStatuses = new LinkedHashMap<>();
+    private final List<Runnable> rejoinListeners = new ArrayList<>();
     private State state = State.OPEN;
     private boolean isLogLost;
     private boolean isSource;
     private int pollingGeneration;
-    private int catchUpStartTerm;
+    private int refillStartTerm;
     private PeerStatus catchUpTarget = PeerStatus.getDefaultInstance();
 
     /** Opens the node's log, and decides whether it can be trusted. */
@@ -89,11 +94,12 @@ public final class RejoinGate {
         this.rpc = new Rpc<>(context, Channel.REJOIN, PeerStatusRequest.parser(), PeerStatus.parser());
         rpc.serve(this::serveStatus);
         isLogLost = log.getRecordNumber() == 0;
-        TrustRecord.Role role = log.isOriginal() ? diskTrust.findTrustedRole(log.getRecordNumber()) : null;
-        isSource = role == TrustRecord.Role.ROLE_SOURCE;
-        if (role == null) {
+        TrustRecord trust = log.isOriginal() ? diskTrust.findTrustRecord(log.getRecordNumber()) : null;
+        isSource = trust != null && trust.getRole() == TrustRecord.Role.ROLE_SOURCE;
+        if (trust == null) {
             close(isLogLost ? "it has no log" : "its data directory is a copy, or was catching up");
-        } else if (role == TrustRecord.Role.ROLE_REFILLING) {
+        } else if (trust.getRole() == TrustRecord.Role.ROLE_REFILLING) {
+            refillStartTerm = trust.hasRefillStartTerm() ? trust.getRefillStartTerm() : log.getTerm();
             startCatchUp(State.REFILLING);
         }
     }
@@ -110,6 +116,14 @@ public final class RejoinGate {
         return preservedDirectories;
     }
 
+    /** Runs {@code listener} now unless the gate is open, and whenever it ceases to be. */
+    public void addRejoinListener(Runnable listener) {
+        rejoinListeners.add(listener);
+        if (state != State.OPEN) {
+            listener.run();
+        }
+    }
+
     /** Sends a request that has no effect, and that a node of any release answers from its event loop. */
     public CompletableFuture<?> pingPeer(NodeId peer) {
         return rpc.call(peer, PeerStatusRequest.getDefaultInstance(), settings.leaderTimeoutMs());
@@ -124,10 +138,10 @@ public final class RejoinGate {
     }
 
     /** Moves the node's history to a preserved directory, and empties the log. No file may have a running write. */
-    public void preserveHistory() throws IOException {
+    public void preserveHistory(boolean isForkProven) throws IOException {
         log.flush();
         diskTrust.revokeTrust();
-        preservedDirectories.preserveData(context.loop().getWallTimeMs());
+        preservedDirectories.preserveData(context.loop().getWallTimeMs(), isForkProven);
         // The witnessed numbers would close the gate of the peer that was rolled back, although its branch has won.
         log.forgetWitnessedNumbers();
         log.recreateFiles(context.disk());
@@ -142,6 +156,21 @@ public final class RejoinGate {
     public void checkWitnessedNumber(NodeId peer, long witnessedNumber) throws IOException {
         if (state != State.CLOSED && witnessedNumber > log.getRecordNumber()) {
             close(peer + " has seen log record " + witnessedNumber + ", but the last is " + log.getRecordNumber());
+            owner.handleGateChange();
+        }
+    }
+
+    /**
+     * Closes the gate of a formatted node that is asked for its vote in a group with committed entries, before it has
+     * received any. It may replace a node that had acknowledged more of them than the candidate holds.
+     */
+    public void checkCandidacy(NodeId peer, RaftEnvelope envelope) throws IOException {
+        long commitIndex = Math.max(
+                envelope.getPreVoteRequest().getCommitIndex(),
+                envelope.getVoteRequest().getCommitIndex());
+        if (state == State.OPEN && log.getLastIndex() == 0 && commitIndex > 0) {
+            isLogLost = true;
+            close("its log is empty, but " + peer + " has committed up to index " + commitIndex);
             owner.handleGateChange();
         }
     }
@@ -179,7 +208,7 @@ public final class RejoinGate {
         long wallTimeMs = context.loop().getWallTimeMs();
         if (context.id().role() == NodeId.Role.STORE) {
             diskTrust.revokeTrust();
-            preservedDirectories.preserveData(wallTimeMs);
+            preservedDirectories.preserveData(wallTimeMs, false);
         } else {
             Disk quarantine = context.disk().openDirectory(RaftLog.QUARANTINE_DIRECTORY);
             Directories.moveFiles(quarantine, quarantine.openDirectory(Long.toString(wallTimeMs)));
@@ -217,14 +246,18 @@ public final class RejoinGate {
     }
 
     private void startRefill() throws IOException {
-        markTrusted(TrustRecord.Role.ROLE_REFILLING);
+        refillStartTerm = log.getTerm();
+        log.flush();
+        diskTrust.markRefilling(refillStartTerm, log.getRecordNumber());
         startCatchUp(State.REFILLING);
     }
 
     /** Enters {@code newState}, and polls the peers for a new target. */
     private void startCatchUp(State newState) {
+        if (state == State.OPEN) {
+            rejoinListeners.forEach(Runnable::run);
+        }
         state = newState;
-        catchUpStartTerm = log.getTerm();
         catchUpTarget = PeerStatus.getDefaultInstance();
         pollingGeneration++;
         for (NodeId peer : context.id().getGroupMembers()) {
@@ -277,7 +310,7 @@ public final class RejoinGate {
      * campaign itself. An entry of a term after the refill's start proves that the log has that leader's whole history.
      */
     private boolean isAheadOfSource(PeerStatus source) {
-        return log.getLastIndex() > source.getLastIndex() && log.getEntryTerm(log.getLastIndex()) > catchUpStartTerm;
+        return log.getLastIndex() > source.getLastIndex() && log.getEntryTerm(log.getLastIndex()) > refillStartTerm;
     }
 
     private void leaveClosedState() throws IOException {

@@ -24,6 +24,8 @@ public final class Lineage {
     /** In index order, and never empty. */
     private final List<EntryRange> ranges = new ArrayList<>(List.of(EntryRange.getDefaultInstance()));
 
+    private long ownRangeId = UNKNOWN_ID;
+
     /** Returns a new id. Ids are ordered by {@code wallTimeMs}. */
     public static long createRangeId(long wallTimeMs, RandomGenerator random) {
         return wallTimeMs << RANDOM_BIT_COUNT | random.nextInt(1, 1 << RANDOM_BIT_COUNT);
@@ -37,6 +39,20 @@ public final class Lineage {
 
     public @Nullable EntryRange findRange(long index) {
         return findRange(ranges, index);
+    }
+
+    /** Records that this process, as the leader, starts a range with {@code id}. */
+    public void markOwnRange(long id) {
+        ownRangeId = id;
+    }
+
+    /** Returns whether this process has created every entry from {@code index} on, in one term. */
+    boolean isOwnSuffix(long index) {
+        EntryRange first = findRange(index);
+        return ownRangeId != UNKNOWN_ID
+                && getLastRange().getId() == ownRangeId
+                && first != null
+                && first.getTerm() == getLastRange().getTerm();
     }
 
     public EntryRange getLastRange() {
@@ -84,6 +100,9 @@ public final class Lineage {
     }
 
     private void addRange(long firstIndex, int term, long id) {
+        if (id != ownRangeId) {
+            ownRangeId = UNKNOWN_ID;
+        }
         ranges.add(EntryRange.newBuilder()
                 .setFirstIndex(firstIndex)
                 .setTerm(term)

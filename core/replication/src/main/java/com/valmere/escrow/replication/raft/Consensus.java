@@ -371,7 +371,9 @@ public final class Consensus {
     }
 
     private long createRangeId() {
-        return Lineage.createRangeId(context.loop().getWallTimeMs(), context.random());
+        long id = Lineage.createRangeId(context.loop().getWallTimeMs(), context.random());
+        log.getLineage().markOwnRange(id);
+        return id;
     }
 
     private static boolean isVoteRequest(RaftEnvelope envelope) {

@@ -171,6 +171,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public void addRejoinListener(Runnable listener) {
+        gate.addRejoinListener(listener);
+    }
+
+    @Override
     public boolean isHealthySuccessor(NodeId member) {
         return isLeader && consensus != null && consensus.isHealthySuccessor(member);
     }
@@ -229,7 +234,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
-    public void handleFork(NodeId peer) {
+    public void handleDivergence(NodeId peer, boolean isForkProven) {
         LOGGER.error(
                 "{} has committed up to index {}, and {} may lack some of that. It moves its data to {}/ and refills.",
                 context.id(),
@@ -238,7 +243,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
                 PreservedDirectories.DIRECTORY);
         state.suspendWrites();
         updateConsensus();
-        preserveHistoryWhenIdle();
+        preserveHistoryWhenIdle(isForkProven);
     }
 
     @Override
@@ -261,7 +266,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         maxFormatVersions[sender.replica() - 1] = Math.max(1, envelope.getMaxFormatVersion());
         switch (consensus == null ? ForkDetector.Result.NO_FORK : forkDetector.checkEnvelope(envelope, mayCampaign())) {
             case NO_FORK -> handleEnvelope(sender, envelope);
-            case PEER_BRANCH_WINS -> handleFork(sender);
+            case PEER_BRANCH_WINS -> handleDivergence(sender, true);
             case LOCAL_BRANCH_WINS -> LOGGER.debug("{} ignores {}, whose history has forked", context.id(), sender);
         }
     }
@@ -270,6 +275,7 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         log.witnessNumber(sender, envelope.getRecordNumber());
         IoTask.runOrHalt(context.loop(), () -> {
             gate.checkWitnessedNumber(sender, envelope.getWitnessedNumber());
+            gate.checkCandidacy(sender, envelope);
             if (leader != null && !envelope.getIsRejoining()) {
                 gate.handleIntactPeer();
             }
@@ -279,13 +285,13 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
         }
     }
 
-    private void preserveHistoryWhenIdle() {
+    private void preserveHistoryWhenIdle(boolean isForkProven) {
         if (!state.isIdle() || log.isMaintenanceRunning()) {
-            context.loop().schedule(IDLE_POLL_INTERVAL_MS, this::preserveHistoryWhenIdle);
+            context.loop().schedule(IDLE_POLL_INTERVAL_MS, () -> preserveHistoryWhenIdle(isForkProven));
             return;
         }
         IoTask.runOrHalt(context.loop(), () -> {
-            gate.preserveHistory();
+            gate.preserveHistory(isForkProven);
             forkDetector.forgetFork();
             state.resumeWrites();
             updateConsensus();

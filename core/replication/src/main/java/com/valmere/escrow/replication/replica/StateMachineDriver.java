@@ -47,7 +47,7 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
         long getRetainedIndex();
 
         /** The snapshot of {@code peer} may lack commands that this node has committed. */
-        void handleFork(NodeId peer);
+        void handleDivergence(NodeId peer, boolean isForkProven);
     }
 
     private final NodeContext context;
@@ -245,8 +245,10 @@ final class StateMachineDriver<R> implements SnapshotServer.Owner {
     }
 
     private void finishDownload(NodeId source, SnapshotManifest manifest) throws IOException {
-        if (!isSuspended && new ForkDetector(log).mayBeForked(manifest)) {
-            owner.handleFork(source);
+        ForkDetector forkDetector = new ForkDetector(log);
+        boolean isForked = forkDetector.isForked(manifest);
+        if (!isSuspended && (isForked || forkDetector.isUnverifiable(manifest))) {
+            owner.handleDivergence(source, isForked);
         }
         if (isSuspended) {
             // The refill reuses the downloaded blocks.

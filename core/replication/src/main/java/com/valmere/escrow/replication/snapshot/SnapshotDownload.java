@@ -43,7 +43,7 @@ final class SnapshotDownload {
     private final SnapshotManifest manifest;
     private final Map<String, DiskFile> localFiles = new LinkedHashMap<>();
     private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
-    private int nextFileIndex;
+    private int startedFileCount;
     private int nextBlockIndex;
     private int runningBlockCount;
     private @Nullable Throwable firstFailure;
@@ -96,14 +96,16 @@ final class SnapshotDownload {
     private void startBlocks(OpenSnapshot target) {
         while (firstFailure == null
                 && runningBlockCount < source.getWindowBlocks()
-                && nextFileIndex < target.getFileCount()) {
-            if (nextBlockIndex == target.getDescription(nextFileIndex).getBlockChecksumsCount()) {
-                nextFileIndex++;
+                && startedFileCount < target.getFileCount()) {
+            // The image comes last, because the state files of an interrupted download are useful without it.
+            int fileIndex = (startedFileCount + 1) % target.getFileCount();
+            if (nextBlockIndex == target.getDescription(fileIndex).getBlockChecksumsCount()) {
+                startedFileCount++;
                 nextBlockIndex = 0;
                 continue;
             }
             runningBlockCount++;
-            obtainBlock(target.getFile(nextFileIndex), target.getDescription(nextFileIndex), nextBlockIndex++)
+            obtainBlock(target.getFile(fileIndex), target.getDescription(fileIndex), nextBlockIndex++)
                     .whenCompleteAsync(
                             (_, failure) -> IoTask.runOrHalt(loop, () -> finishBlock(target, failure)), loop);
         }
