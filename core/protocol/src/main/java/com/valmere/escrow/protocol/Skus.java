@@ -31,6 +31,11 @@ public final class Skus {
                 .toList();
     }
 
+    /** Returns the canonical UPC-A that all forms of {@code sku} share, or its own canonical sku if it is not a UPC. */
+    public static String getPrimarySku(String sku) {
+        return canonicalize(Barcodes.listUpcForms(sku).stream().findFirst().orElse(sku));
+    }
+
     public static boolean isShortGtinLength(int length) {
         return length == 8 || length == 12 || length == 13;
     }

@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.protocol.Identifiers;
 import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.HttpRequest;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Loads batches of products, stock, accounts and demand. A batch is validated whole, but its commands commit one by one;
@@ -79,7 +81,24 @@ final class ImportEndpoints {
         return loop.runInBackground(() -> parse.apply(Map.of()))
                 .thenCompose(batch -> checkStores(batch)
                         .thenCombine(batch.skuLookup().queryShards(shards), (_, knownSkus) -> knownSkus)
+                        .thenCompose(knownSkus -> addClaimedSkus(batch, knownSkus))
                         .thenCompose(knownSkus -> loop.runInBackground(() -> resolveBatch(batch, knownSkus, parse))));
+    }
+
+    /** Claims the new UPCs of a product batch. The form that wins then counts as known. */
+    private CompletableFuture<List<List<String>>> addClaimedSkus(Batch batch, List<List<String>> knownSkusByShard) {
+        if (batch.commands().stream().noneMatch(command -> command.command().hasImportItems())) {
+            return CompletableFuture.completedFuture(knownSkusByShard);
+        }
+        return loop.runInBackground(
+                        () -> new SkuClaims(batch.skuLookup().streamUnknownSkus(knownSkusByShard), shards.count()))
+                .thenCompose(claims -> claims.submitClaims(shards))
+                .thenApply(claimedSkus -> Stream.concat(
+                                knownSkusByShard.stream(),
+                                Stream.of(claimedSkus.stream()
+                                        .map(Skus::canonicalize)
+                                        .toList()))
+                        .toList());
     }
 
     /** Parses the body again if the ledger knows one of its skus in another form, which may be another shard's. */

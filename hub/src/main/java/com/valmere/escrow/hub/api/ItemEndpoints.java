@@ -139,7 +139,11 @@ final class ItemEndpoints {
                 .allowField(Field.BLOCKED, json -> put.setBlocked(json.readBoolean()))
                 .readBody(request.getBody());
         EntityTags.getExpectedVersion(request).ifPresent(put::setExpectedVersion);
-        return resolveSku(request)
+        boolean mayCreateOtherForm =
+                put.hasName() && !put.hasExpectedVersion() && !request.getBooleanParameter("verbatim");
+        return (mayCreateOtherForm
+                        ? SkuLookup.resolveOrClaimSku(shards, QueryParameters.getSku(request))
+                        : resolveSku(request))
                 .thenCompose(sku -> checkCreation(put.setSku(sku), request)
                         .thenCompose(_ -> shards.submitFenced(
                                 getShard(sku), LedgerCommand.newBuilder().setPutItem(put), request))

@@ -13,9 +13,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the items that skus name. The forms of one UPC belong to different shards, so no shard can do that alone. Items
@@ -40,7 +42,20 @@ final class SkuLookup {
     static CompletableFuture<String> resolveSku(Shards shards, String sku, boolean allowsStale) {
         return hasOtherForms(sku)
                 ? resolveInOrder(shards, sku, Skus.listLookupSkus(sku).iterator(), allowsStale)
+                        .thenApply(knownSku -> knownSku.orElse(sku))
                 : CompletableFuture.completedFuture(sku);
+    }
+
+    /** Like {@link #resolveSku}, but for an unknown item returns the form under which it must be created. */
+    static CompletableFuture<String> resolveOrClaimSku(Shards shards, String sku) {
+        if (!hasOtherForms(sku)) {
+            return CompletableFuture.completedFuture(sku);
+        }
+        return resolveInOrder(shards, sku, Skus.listLookupSkus(sku).iterator(), false)
+                .thenCompose(knownSku -> knownSku.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> new SkuClaims(Stream.of(sku), shards.count())
+                                .submitClaims(shards)
+                                .thenApply(claimedSkus -> claimedSkus.isEmpty() ? sku : claimedSkus.getFirst())));
     }
 
     /** Returns the refusal to create an item whose {@code sku} looks altered. */
@@ -54,6 +69,14 @@ final class SkuLookup {
     CompletableFuture<List<List<String>>> queryShards(Shards shards) {
         return Futures.awaitAll(lookupSkusByShard.entrySet().stream()
                 .map(entry -> findKnownSkus(shards, entry.getKey(), entry.getValue(), false)));
+    }
+
+    /** Returns the skus that name no item in any form. Any thread may call it. */
+    Stream<String> streamUnknownSkus(List<List<String>> knownSkusByShard) {
+        Set<String> knownSkus = knownSkusByShard.stream().flatMap(List::stream).collect(Collectors.toSet());
+        return lookupSkusBySku.entrySet().stream()
+                .filter(entry -> entry.getValue().stream().noneMatch(knownSkus::contains))
+                .map(Map.Entry::getKey);
     }
 
     /** Maps each sku that names an item to the sku with which a command reaches that item. Any thread may call it. */
@@ -75,16 +98,16 @@ final class SkuLookup {
     }
 
     /** Asks one shard after another, so that an item under its own sku needs no other shard to be available. */
-    private static CompletableFuture<String> resolveInOrder(
+    private static CompletableFuture<Optional<String>> resolveInOrder(
             Shards shards, String sku, Iterator<String> lookupSkus, boolean allowsStale) {
         if (!lookupSkus.hasNext()) {
-            return CompletableFuture.completedFuture(sku);
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         String lookupSku = lookupSkus.next();
         return findKnownSkus(shards, Skus.getShard(lookupSku, shards.count()), List.of(lookupSku), allowsStale)
                 .thenCompose(knownSkus -> knownSkus.isEmpty()
                         ? resolveInOrder(shards, sku, lookupSkus, allowsStale)
-                        : CompletableFuture.completedFuture(chooseSpelling(sku, lookupSku)));
+                        : CompletableFuture.completedFuture(Optional.of(chooseSpelling(sku, lookupSku))));
     }
 
     private static String chooseSpelling(String sku, String knownSku) {

@@ -20,6 +20,7 @@ import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.StorePage;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import java.util.BitSet;
 import java.util.List;
@@ -58,10 +59,12 @@ final class LedgerQueries {
         switch (query.getKindCase()) {
             case GET_ITEM -> findItem(query.getGetItem(), this::addItem);
             case GET_ITEM_SLICES -> findItem(query.getGetItemSlices(), this::addItemWithSlices);
-            case FIND_SKUS ->
+            case FIND_SKUS -> {
+                result.setAcceptsSkuClaims(shard.settings.isAtLeast(FormatVersion.V3));
                 query.getFindSkus().getSkusList().stream()
                         .filter(sku -> shard.catalog.findItem(sku) != null)
                         .forEach(result::addKnownSkus);
+            }
             case GET_BALANCE -> findBalance(query.getGetBalance());
             case GET_ACTION ->
                 Optional.ofNullable(records.actions.findAction(query.getGetAction()))

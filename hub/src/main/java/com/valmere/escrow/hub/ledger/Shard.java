@@ -230,6 +230,11 @@ final class Shard {
             case IMPORT_DEMAND -> itemCommands.importDemand(command.getImportDemand(), command.getFencingToken());
             case PUT_ITEM -> itemCommands.putItem(command.getPutItem(), command.getFencingToken());
             case IMPORT_STOCK -> counts.importStock(command.getImportStock());
+            case CLAIM_SKUS ->
+                Results.ofOk()
+                        .addAllClaimedSkus(command.getClaimSkus().getSkusList().stream()
+                                .map(catalog::claimSku)
+                                .toList());
             case ISSUE_FENCING_TOKEN -> Results.ofOk();
             case IMPORT_ACCOUNTS -> accounts.importAccounts(command.getImportAccounts());
             case ADJUST_ITEM -> adjustments.adjustItem(command.getAdjustItem());

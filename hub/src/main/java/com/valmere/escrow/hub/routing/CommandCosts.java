@@ -43,6 +43,7 @@ public final class CommandCosts {
         return switch (command.getKindCase()) {
             case MERGE_REPORT -> getCost(command.getMergeReport());
             case IMPORT_ITEMS -> command.getImportItems().getRowsCount() * ITEM_ROW_COST;
+            case CLAIM_SKUS -> command.getClaimSkus().getSkusCount();
             case IMPORT_ACCOUNTS -> command.getImportAccounts().getKeysCount();
             case IMPORT_DEMAND -> command.getImportDemand().getStoresCount() * STORE_ITEM_ROW_COST;
             case IMPORT_STOCK -> command.getImportStock().getStoresCount() * STORE_ITEM_ROW_COST;

@@ -2,6 +2,7 @@ package com.valmere.escrow.hub.routing;
 
 import static com.valmere.escrow.protocol.FormatVersion.V1;
 import static com.valmere.escrow.protocol.FormatVersion.V2;
+import static com.valmere.escrow.protocol.FormatVersion.V3;
 
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerRequest;
@@ -17,6 +18,7 @@ final class RequestVersions {
     static int getMinVersion(LedgerCommand command) {
         return switch (command.getKindCase()) {
             case IMPORT_STOCK, STAGE_SALVAGE, APPEND_MERGE_RECORDS, RECORD_RESTORE -> V2;
+            case CLAIM_SKUS -> V3;
             case IMPORT_ITEMS -> command.getImportItems().getUpdatesNames() ? V2 : V1;
             case UPDATE_SETTINGS -> {
                 LedgerSettings changes = command.getUpdateSettings();

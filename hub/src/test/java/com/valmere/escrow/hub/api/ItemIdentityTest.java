@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.SimulatedHubs;
 import com.valmere.escrow.hub.SimulatedHubs.Response;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,22 @@ class ItemIdentityTest {
         assertThat(response.getText("code")).isEqualTo("unknown_item");
         assertThat(response.getText("detail")).contains(expectedDetail);
         assertThat(countItems()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PUT, PUT", "PUT, POST", "POST, PUT", "POST, POST"})
+    void concurrentCreationsUnderTwoFormsOfAUpcMakeOneItem(String firstMethod, String secondMethod) {
+        hubs.importProduct("milk", 9);
+
+        List<CompletableFuture<HttpResponse>> responses =
+                List.of(sendCreation(firstMethod, UPC_E), sendCreation(secondMethod, UPC_A));
+
+        assertThat(responses)
+                .map(response -> hubs.simulator.await(response).status())
+                .allMatch(status -> status < 300);
+        assertThat(countItems()).isEqualTo(2);
+        assertThat(hubs.get("/v1/items/" + UPC_A).body())
+                .isEqualTo(hubs.get("/v1/items/" + UPC_E).body());
     }
 
     @Test
@@ -116,6 +134,16 @@ class ItemIdentityTest {
         assertThat(hubs.get("/v1/items/a").getText("name")).isEqualTo("Apple");
         assertThat(hubs.get("/v1/items/b").getLong("on_hand")).isEqualTo(9);
         assertThat(hubs.get("/v1/items/c").getText("name")).isEqualTo("Test");
+    }
+
+    private CompletableFuture<HttpResponse> sendCreation(String method, String sku) {
+        return method.equals("PUT")
+                ? hubs.sendAsync(hubs.getAnyNode(), method, "/v1/items/" + sku, "{'name':'Cola'}")
+                : hubs.sendAsync(
+                        hubs.getAnyNode(),
+                        method,
+                        "/v1/imports/products",
+                        "{'rows':[{'sku':'%s','name':'Cola','unit':'each','stock':0}]}".formatted(sku));
     }
 
     private long countItems() {

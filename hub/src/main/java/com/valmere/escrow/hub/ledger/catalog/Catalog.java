@@ -24,7 +24,9 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class Catalog {
     private final Object2IntOpenHashMap<String> indexByCanonicalSku = new Object2IntOpenHashMap<>();
     private final LongSortedSet blockedKeys = new LongAVLTreeSet();
     private final SegmentCache segments = new SegmentCache();
+    private final Map<String, String> claimedSkuByPrimarySku = new LinkedHashMap<>();
     private boolean hasEverBlocked;
 
     public Catalog(EscrowTable table, Sessions sessions, Grants grants, FoundLimitPublisher foundLimits) {
@@ -56,6 +59,15 @@ public final class Catalog {
         return index == ABSENT ? null : table.getItem(index);
     }
 
+    /**
+     * Returns the form under which the UPC {@code sku} must be created: the first one that was claimed. Its forms belong to
+     * different shards, so the shard of its UPC-A decides.
+     */
+    public String claimSku(String sku) {
+        String primarySku = Skus.getPrimarySku(sku);
+        return findItem(primarySku) != null ? primarySku : claimedSkuByPrimarySku.computeIfAbsent(primarySku, _ -> sku);
+    }
+
     public ItemLabel getLabel(Item item) {
         return labels.get(item.getIndex());
     }
@@ -69,6 +81,7 @@ public final class Catalog {
     /** Adds an item without stock. The same command must call {@link #publishItems}. */
     Item addItem(ItemLabel label) {
         addLabel(label);
+        claimedSkuByPrimarySku.remove(Skus.canonicalize(label.getSku()));
         Item item = table.addItem();
         setLabel(item, label);
         return item;
@@ -211,7 +224,7 @@ public final class Catalog {
     }
 
     public void saveTo(LedgerImage.Builder image) {
-        image.addAllItemLabels(labels);
+        image.addAllItemLabels(labels).addAllClaimedSkus(claimedSkuByPrimarySku.values());
         if (hasEverBlocked) {
             image.setBlockedItems(getBlockedItems());
         }
@@ -219,6 +232,7 @@ public final class Catalog {
 
     public void restoreFrom(LedgerImage image) {
         image.getItemLabelsList().forEach(this::addLabel);
+        image.getClaimedSkusList().forEach(this::claimSku);
         hasEverBlocked = image.hasBlockedItems();
         blockedKeys.addAll(image.getBlockedItems().getKeysList());
     }
