@@ -19,6 +19,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reports and pushes the directives that are not routine, normally at once. Three limits apply when there are many, as after a
@@ -72,7 +73,8 @@ final class ReplySender {
             rewindIfOverdue(link, context.loop().getMonotonicTimeMs());
         }
         boolean carriesDirectives = isCurrentRoute && maySendNow(link);
-        Reply.Builder reply = createReply(link, carriesDirectives ? getSendableBytes(link, session) : 0);
+        Reply.Builder reply =
+                createReply(link, carriesDirectives ? getSendableBytes(link, session) : 0, received.report());
         if (isBulk(link, reply)) {
             sendBulkReply(link, received.route(), reply.clone());
             reply.clearDirectives();
@@ -213,7 +215,12 @@ final class ReplySender {
     }
 
     private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes) {
+        return createReply(link, maxDirectiveBytes, null);
+    }
+
+    private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes, @Nullable Report answeredReport) {
         Reply.Builder reply = ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
+        RestartPointPager.limitRestartPoint(reply, answeredReport);
         // Only an acknowledgement reopens the window.
         if (reply.getDirectivesCount() > 0 && getFlightSizeBytes(link, reply) > windowSizeBytes / 2) {
             reply.clearAwaitedDirective();

@@ -45,6 +45,11 @@ public final class Committer {
                 .build()));
     }
 
+    /** Returns the version of the next command. */
+    int getFormatVersion() {
+        return versions.selectVersion();
+    }
+
     /** Upgrades even an idle store once {@code reply} allows it. Returns false if the reply's shard is too old to use. */
     boolean negotiateVersion(Reply reply) {
         boolean isAdmitted = versions.admitReply(reply);

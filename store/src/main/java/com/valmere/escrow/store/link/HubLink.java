@@ -88,6 +88,7 @@ public final class HubLink {
     private final Reporter reporter;
     private final ProgressRecorder progress;
     private final BalanceReader balances;
+    private final RestartPointLoader restartPointLoader;
     private final Consumer<LogRecord> decisionListener;
     private final Runnable leaseListener;
     private final TaskQueue bulkBatches = new TaskQueue(1);
@@ -117,6 +118,7 @@ public final class HubLink {
         this.progress = new ProgressRecorder(
                 context.loop(), state, committer, reporter, resources.allowances()::getLedgerIndex);
         this.balances = new BalanceReader(context, state, reporter, resources);
+        this.restartPointLoader = new RestartPointLoader(context, committer, reporter);
         this.decisionListener = decisionListener;
         this.leaseListener = leaseListener;
         this.links = IntStream.rangeClosed(1, context.shardCount())
@@ -260,8 +262,9 @@ public final class HubLink {
         long leaseExpiryTimeMs = reply.getRenewalTimeMs() + context.timeouts().leaseMs();
         balances.handleProgress(link.shard);
         if (!link.session.isLive()) {
+            restartPointLoader.addPage(gateway, reply);
             if (isAnswer && leaseExpiryTimeMs > context.loop().getMonotonicTimeMs()) {
-                reconnectSession(link, reply, leaseExpiryTimeMs);
+                reconnectSession(gateway, link, reply, leaseExpiryTimeMs);
             }
             return;
         }
@@ -290,11 +293,11 @@ public final class HubLink {
         }
     }
 
-    private void reconnectSession(ShardLink link, Reply reply, long leaseExpiryTimeMs) {
+    private void reconnectSession(NodeId gateway, ShardLink link, Reply reply, long leaseExpiryTimeMs) {
         if (reply.hasRestartPoint()
                 && reply.getRestartPoint().getTarget() != RestartPoint.Target.TARGET_NONE
                 && state.acceptsRestartPoint(reply.getRestartPoint())) {
-            acceptRestartPoint(link, reply.getRestartPoint());
+            acceptRestartPoint(gateway, link, reply);
             return;
         }
         long position = state.getLog().getPosition();
@@ -359,10 +362,11 @@ public final class HubLink {
      * Commits the restart point once every shard offers it, because only then is the hubs' part of the rebuild
      * complete.
      */
-    private void acceptRestartPoint(ShardLink link, RestartPoint restartPoint) {
+    private void acceptRestartPoint(NodeId gateway, ShardLink link, Reply reply) {
+        RestartPoint restartPoint = reply.getRestartPoint();
         link.restartEpoch = restartPoint.getEpoch();
         if (links.stream().allMatch(other -> other.restartEpoch == restartPoint.getEpoch())) {
-            committer.submitCommand(StoreCommand.newBuilder().setRestartPoint(restartPoint));
+            restartPointLoader.loadRestartPoint(gateway, reply);
         }
     }
 

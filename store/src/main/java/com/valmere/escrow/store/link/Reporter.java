@@ -4,6 +4,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RestartPointRequest;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.protocol.wire.TermStart;
 import com.valmere.escrow.replication.CorruptStateException;
@@ -90,6 +91,13 @@ final class Reporter {
             hedger.watchReports(shard, getWindow(shard));
         }
         scheduleFlush();
+    }
+
+    void requestRestartPointPage(NodeId gateway, int shard, int firstIndex) {
+        sendMessage(
+                gateway,
+                List.of(createProbe(streams.get(shard - 1))
+                        .setRestartPointRequest(RestartPointRequest.newBuilder().setFirstIndex(firstIndex))));
     }
 
     /** Reports that {@code directives} have been applied: at once if something waits for that. */
@@ -376,11 +384,14 @@ final class Reporter {
     }
 
     private void sendProbes(NodeId gateway, List<ReportStream> targets) {
-        sendMessage(
-                gateway,
-                targets.stream()
-                        .map(stream -> createEmptyReport(stream).setIsPartial(true))
-                        .toList());
+        sendMessage(gateway, targets.stream().map(this::createProbe).toList());
+    }
+
+    private Report.Builder createProbe(ReportStream stream) {
+        Report.Builder probe = createEmptyReport(stream).setIsPartial(true);
+        return state.getSession(stream.shard).isLive()
+                ? probe
+                : probe.setRestartPointRequest(RestartPointRequest.getDefaultInstance());
     }
 
     private void sendMessage(NodeId gateway, List<Report.Builder> reports) {

@@ -199,6 +199,11 @@ public final class EventLog {
             expireFirstSegment();
         }
         activeSegment = new ActiveSegment(files, restartPoint.getPosition());
+        expireTills(restartPoint);
+    }
+
+    /** Counts the identities of {@code restartPoint} as expired. */
+    public void expireTills(RestartPoint restartPoint) {
         for (TillRange till : restartPoint.getTillsList()) {
             int stream = tills.addSequence(till.getTill(), StreamKind.OUTCOMES, till.getMaxSequence());
             tills.expireSequence(stream, till.getMaxSequence());

@@ -124,6 +124,12 @@ public final class StoreStateMachine implements StateMachine<Result> {
                 }
                 yield Result.Applied.NO_DECISIONS;
             }
+            case RESTART_TILLS -> {
+                if (current.acceptsRestartPoint(command.getRestartTills())) {
+                    current.getLog().expireTills(command.getRestartTills());
+                }
+                yield Result.Applied.NO_DECISIONS;
+            }
             case SUPERSEDE -> {
                 current.markSuperseded(command.getSupersede());
                 yield Result.Applied.NO_DECISIONS;

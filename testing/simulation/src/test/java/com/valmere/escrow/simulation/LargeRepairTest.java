@@ -2,9 +2,12 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -37,6 +40,36 @@ class LargeRepairTest extends SalvageFixture {
         simulator.runFor(UPLOAD_TIME_MS);
         assertBalances(1);
         assertThat(supplierRequestCount).isEqualTo(chargeCount);
+    }
+
+    @Test
+    void rebuiltStoreGetsEveryTillInSmallRepliesDespiteALostPage() throws IOException {
+        int tillCount = 4_500;
+        sendRequests(tillCount, LargeRepairTest::createTillSale);
+        simulator.runFor(UPLOAD_TIME_MS);
+        IntSummaryStatistics replySizes = new IntSummaryStatistics();
+        simulator.getNetwork().addFilter((_, recipient, channel, payload) -> {
+            if (channel != Channel.SESSION || !isStore(recipient, 1) || payload.size() < 8 << 10) {
+                return true;
+            }
+            replySizes.accept(payload.size());
+            return replySizes.getCount() != 3;
+        });
+
+        rebuildStore(List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(replySizes.getMax()).isLessThan(32 << 10);
+        assertThat(replySizes.getSum()).isLessThan(100L * tillCount);
+        assertThat(sendRequests(tillCount, LargeRepairTest::createTillSale)).containsOnly(410);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        assertBalances(tillCount + 1);
+    }
+
+    private static Request createTillSale(int till) {
+        Map<String, ?> body = Map.of("till", "%064d".formatted(till), "sequence", 1, "lines", createLines(1));
+        return Request.ofWrite(STORE_NODES, "POST", "/v1/sales", body);
     }
 
     /** Returns the statuses. */
