@@ -13,8 +13,9 @@
 
 **The same mistake elsewhere.** A shard kept the lists of every restart point in its snapshots; each rebuild now clears the used ones.
 A merge record is read in one message, so gap records are split, and an identity record covers fewer positions if it would exceed 8 MiB.
+The list of rebuilds is read in pages.
 
 **Cost.** A salvage reads the unmerged history once more, while the tills still sell. Fragments and the commands with tills need
-format version 3. A store node of an earlier release still gets the whole restart point in each reply.
+format version 3, so the check refuses a salvage until all hub nodes are upgraded. A store node of an earlier release still gets the whole restart point in each reply.
 
 **Tests.** `RepairCompletionTest`, `LargeRepairTest` and `FragmentedCommandTest`.

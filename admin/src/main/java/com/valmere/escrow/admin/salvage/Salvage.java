@@ -8,8 +8,10 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
+import com.valmere.escrow.store.salvage.RefusedSequences;
 import com.valmere.escrow.store.salvage.SalvageEndpoints;
 import com.valmere.escrow.store.salvage.SalvageSource;
+import com.valmere.escrow.store.salvage.SurvivingLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -271,6 +273,7 @@ public final class Salvage {
                 salvageLog(store, log, status).ifPresent(logIds::add);
                 resolver.addLog(log.source(), readDoubts(store, log));
             }
+            salvageRefusals(store, logs);
             resolver.salvageRequests()
                     .forEach(identity ->
                             reportIdentity(store, "no log has the outcome, so counted as accepted:", identity));
@@ -279,6 +282,17 @@ public final class Salvage {
         }
         client.rebuildStore(store, SalvageClient.MERGE_QUERY);
         return logIds;
+    }
+
+    /** A running store keeps the outcomes of its own log, so only the stopped logs matter. */
+    private void salvageRefusals(int store, List<NamedLog> logs) throws IOException {
+        RefusedSequences refusals = new RefusedSequences();
+        for (NamedLog log : logs) {
+            if (log.source() instanceof SurvivingLog stopped) {
+                refusals.addLog(stopped);
+            }
+        }
+        refusals.encodePages(store).forEach(page -> client.salvagePage(store, page));
     }
 
     private Doubts readDoubts(int store, NamedLog log) throws IOException {

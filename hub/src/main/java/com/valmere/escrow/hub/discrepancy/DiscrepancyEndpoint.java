@@ -124,13 +124,9 @@ public final class DiscrepancyEndpoint {
         }
 
         private CompletableFuture<SectionPage> readGaps(long after, int count) {
-            LedgerQuery query = LedgerQuery.newBuilder().setListRebuilds(true).build();
             return Futures.awaitAll(IntStream.rangeClosed(1, shardCount)
-                            .mapToObj(shard -> ledger.query(shard, query, allowsStale)))
-                    .thenApply(results -> {
-                        List<RebuildsImage> shards = results.stream()
-                                .map(result -> result.getRebuilds())
-                                .toList();
+                            .mapToObj(shard -> readRebuilds(shard, RebuildsImage.newBuilder())))
+                    .thenApply(shards -> {
                         List<Discrepancy> gaps = new ArrayList<>(Discrepancy.UnmergedOperations.listRanges(shards));
                         gaps.addAll(Discrepancy.HistoryGap.listGaps(shards));
                         gaps.addAll(Discrepancy.UncertainOperations.listByStore(shards));
@@ -138,6 +134,19 @@ public final class DiscrepancyEndpoint {
                                 gaps.stream().skip(after).limit(count).toList(),
                                 after < gaps.size() - count ? after + count : null);
                     });
+        }
+
+        private CompletableFuture<RebuildsImage> readRebuilds(int shard, RebuildsImage.Builder earlierPages) {
+            LedgerQuery query = LedgerQuery.newBuilder()
+                    .setListRebuilds(true)
+                    .setFirstRebuildIndex(earlierPages.getRebuildsCount())
+                    .build();
+            return ledger.query(shard, query, allowsStale).thenCompose(result -> {
+                earlierPages.mergeFrom(result.getRebuilds());
+                return result.hasNext()
+                        ? readRebuilds(shard, earlierPages)
+                        : CompletableFuture.completedFuture(earlierPages.build());
+            });
         }
 
         private CompletableFuture<SectionPage> readExcessReturns(int shard, long afterId, int count) {

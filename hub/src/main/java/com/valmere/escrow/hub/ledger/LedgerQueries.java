@@ -91,7 +91,13 @@ final class LedgerQueries {
             case LIST_ACTIONS -> listActions(query);
             case LIST_FEED ->
                 result.addAllFeedEntries(getRecordPage(query.getListFeed(), records.feedEntries, records.ids));
-            case LIST_REBUILDS -> result.setRebuilds(shard.rebuilds.createSummary());
+            case LIST_REBUILDS -> {
+                if (query.hasFirstRebuildIndex()) {
+                    shard.rebuilds.listRebuilds(query.getFirstRebuildIndex(), result);
+                } else {
+                    result.setRebuilds(shard.rebuilds.createSummary());
+                }
+            }
             case LIST_MERGE_RECORDS ->
                 result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
             case GET_BRANCHES ->

@@ -9,12 +9,14 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
+import com.valmere.escrow.hub.wire.RefusedTills;
 import com.valmere.escrow.hub.wire.StageSalvage;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockEncoder;
 import com.valmere.escrow.protocol.wire.LogPage;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -24,10 +26,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,14 +98,10 @@ record PageSalvager(
         });
     }
 
-    static void requireCurrentRelease(List<MergedBranches> shards) {
+    private static void requireMerged(int store, List<MergedBranches> shards) {
         if (shards.stream().anyMatch(MergedBranches::getIsVersion1)) {
             throw new UnavailableException("a salvage needs this release on all hub nodes");
         }
-    }
-
-    private static void requireMerged(int store, List<MergedBranches> shards) {
-        requireCurrentRelease(shards);
         if (!isMerged(shards)) {
             throw new Problem(409, "conflict", "POST /v1/stores/" + store + "/rebuild?resync=merge must succeed first");
         }
@@ -140,12 +140,14 @@ record PageSalvager(
         List<RecordedOperation> appended = VoidMatcher.matchVoids(
                 missing, page.isFromEventLog() ? List.of() : page.operations(), storage, extents);
         Optional<MergeRecord> superseded = createSupersededRecord(page, comparison, missing);
+        Optional<MergeRecord> refusals = createRefusalRecord(page, extents);
         long cursor = shards.getFirst().getSession().getCursor();
         List<List<MergeRecord>> recordsByShard = new ArrayList<>();
         List<StageSalvage> commands = new ArrayList<>();
         List<PageEvidence> allEvidence = new ArrayList<>();
         for (MergedBranches shard : shards) {
             List<MergeRecord> records = new ArrayList<>(superseded.stream().toList());
+            refusals.ifPresent(records::add);
             for (PageEvidence evidence : listEvidence(page, comparison, shard)) {
                 evidence.createRecord(history).ifPresent(records::add);
                 allEvidence.add(evidence);
@@ -188,6 +190,23 @@ record PageSalvager(
                                 .distinct()
                                 .sorted()
                                 .toList()));
+    }
+
+    /** Omits the tills that have a later operation in the history, which a restart point expires anyway. */
+    private Optional<MergeRecord> createRefusalRecord(DecodedPage page, List<Extent> extents) throws IOException {
+        if (page.source().getRefusedTillsCount() == 0) {
+            return Optional.empty();
+        }
+        Map<String, Long> archivedSequenceByTill = Block.listHighestSequences(storage.readHeaders(extents)).stream()
+                .collect(Collectors.toMap(TillRange::getTill, TillRange::getMaxSequence));
+        List<TillRange> tills = page.source().getRefusedTillsList().stream()
+                .filter(range -> range.getMaxSequence() > archivedSequenceByTill.getOrDefault(range.getTill(), -1L))
+                .toList();
+        return tills.isEmpty()
+                ? Optional.empty()
+                : Optional.of(MergeRecord.newBuilder()
+                        .setRefusedTills(RefusedTills.newBuilder().addAllTills(tills))
+                        .build());
     }
 
     private static List<PageEvidence> listEvidence(DecodedPage page, PageComparison comparison, MergedBranches shard) {

@@ -15,6 +15,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.io.IOException;
@@ -33,6 +34,7 @@ final class RebuildCommands {
     private final long[] reconciledPositions;
     private final CountReplay counts = new CountReplay();
     private final BitSet otherBranchIndexes = new BitSet();
+    private final BlockHeader.Builder refusals = BlockHeader.newBuilder();
     private long previousPosition;
 
     /** {@code shards} and {@code recordsByShard} are in shard order. */
@@ -45,6 +47,9 @@ final class RebuildCommands {
         this.shards = shards;
         this.history = history;
         this.digests = digests;
+        recordsByShard.stream()
+                .flatMap(List::stream)
+                .forEach(record -> refusals.addAllTills(record.getRefusedTills().getTillsList()));
         this.reconciledPositions = new long[shards.size()];
         for (int index = 0; index < shards.size(); index++) {
             reports.add(new HistoryReport(shards.get(index), index + 1, shards.size()));
@@ -66,8 +71,10 @@ final class RebuildCommands {
         reports.forEach(report -> report.addCount(stock));
         RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder();
         if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {
+            List<BlockHeader> headers = new ArrayList<>(storage.readHeaders(extents));
+            headers.add(refusals.build());
             fullRestartPoint
-                    .addAllTills(Block.listHighestSequences(storage.readHeaders(extents)))
+                    .addAllTills(Block.listHighestSequences(headers))
                     .addAllPendingDeliveryLines(new PendingLineScanner().findUnresolvedLines(storage, extents));
             UnmatchedVoids.addToRestartPoint(fullRestartPoint, storage, extents);
         }

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.archive.storage.HistoryDigests;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Futures;
@@ -41,7 +42,10 @@ record StoreRebuilder(
                 .thenCompose(positions -> awaitReplication(store, Collections.max(positions), MAX_POLL_COUNT))
                 .thenCompose(_ -> sessions.readBranches(store))
                 .thenCompose(shards -> {
-                    PageSalvager.requireCurrentRelease(shards);
+                    // An earlier version would free the slices at the fence, and takes no fragments.
+                    if (shards.stream().anyMatch(shard -> shard.getFormatVersion() < FormatVersion.V3)) {
+                        throw new UnavailableException("a salvage needs this release on all hub nodes");
+                    }
                     return deriveCommands(
                             store,
                             shards,

@@ -7,6 +7,7 @@ import static com.valmere.escrow.protocol.FormatVersion.V3;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerRequest;
 import com.valmere.escrow.hub.wire.LedgerSettings;
+import com.valmere.escrow.hub.wire.MergeRecord;
 
 /**
  * The format version that each request needs. A node of an earlier release halts at a command whose kind it does not know,
@@ -17,7 +18,13 @@ final class RequestVersions {
 
     static int getMinVersion(LedgerCommand command) {
         return switch (command.getKindCase()) {
-            case IMPORT_STOCK, STAGE_SALVAGE, APPEND_MERGE_RECORDS, RECORD_RESTORE -> V2;
+            case IMPORT_STOCK, STAGE_SALVAGE, RECORD_RESTORE -> V2;
+            case APPEND_MERGE_RECORDS ->
+                command.getAppendMergeRecords().getRecordsList().stream().anyMatch(MergeRecord::hasRefusedTills)
+                        ? V3
+                        : V2;
+            case REBUILD_STORE -> command.getRebuildStore().hasFragment() ? V3 : V1;
+            case BOOK_GAPS -> command.getBookGaps().hasFragment() ? V3 : V1;
             case CLAIM_SKUS -> V3;
             case IMPORT_ITEMS -> command.getImportItems().getUpdatesNames() ? V2 : V1;
             case UPDATE_SETTINGS -> {
@@ -37,8 +44,6 @@ final class RequestVersions {
                     UPDATE_ACTION,
                     ISSUE_FENCING_TOKEN,
                     FENCE_STORE,
-                    REBUILD_STORE,
-                    BOOK_GAPS,
                     ADD_CHECKPOINT_PART -> V1;
             // A later release has a kind that this one cannot apply.
             case KIND_NOT_SET -> Integer.MAX_VALUE;

@@ -2,12 +2,20 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.CommandSplitter;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandFragment;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.RebuildStore;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.hub.wire.SumPage;
+import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.RaftSettings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A command that exceeds one Raft entry takes effect once, with its last fragment. */
+/** The commands and query results of rebuilds have a bounded size, however large their data is. */
 class FragmentedCommandTest {
     private final ModelChain chain = new ModelChain(1);
 
@@ -40,6 +48,40 @@ class FragmentedCommandTest {
 
         assertThat(List.of(chain.ledger, follower))
                 .allMatch(ledger -> listBookedSums(ledger).equals(booking.getSumsList()));
+    }
+
+    @Test
+    void rebuildsAreListedInPagesOfBoundedSize() {
+        int rebuildCount = 20;
+        chain.cutStore(chain.getStore(1));
+        for (int index = 0; index < rebuildCount; index++) {
+            SessionView session = chain.ledger.getSession(1);
+            RestartPoint.Builder restartPoint = Generations.createNextRestartPoint(
+                            session.getCursor(), session.getEpoch())
+                    .setArchivedPosition(session.getCursor())
+                    .addSalvagedLogIds("x".repeat(100_000));
+            Report.Builder report = Report.newBuilder()
+                    .setStore(1)
+                    .setStartPosition(session.getCursor())
+                    .setEndPosition(restartPoint.getPosition());
+            chain.apply(LedgerCommand.newBuilder()
+                    .setRebuildStore(RebuildStore.newBuilder()
+                            .setRestartPoint(restartPoint)
+                            .setFinalReport(report)));
+        }
+
+        List<StoreRebuild> rebuilds = new ArrayList<>();
+        QueryResult page;
+        do {
+            page = chain.ledger.query(LedgerQuery.newBuilder()
+                    .setListRebuilds(true)
+                    .setFirstRebuildIndex(rebuilds.size())
+                    .build());
+            assertThat(page.getSerializedSize()).isLessThan(1 << 20);
+            rebuilds.addAll(page.getRebuilds().getRebuildsList());
+        } while (page.hasNext());
+
+        assertThat(rebuilds).hasSize(rebuildCount).doesNotHaveDuplicates();
     }
 
     private static BookGaps createBooking(long value) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -160,6 +161,14 @@ public final class SurvivingLog implements SalvageSource {
 
     RangeDigest readDigest(LogDigests digests, long afterPosition, long lastPosition) throws IOException {
         return digests.readDigest(reader, afterPosition, lastPosition);
+    }
+
+    void forEachRefusal(Consumer<Identity> visitor) throws IOException {
+        reader.forEachRecord(record -> {
+            if (record.getOutcome().hasRefusal()) {
+                visitor.accept(RequestCodec.getIdentity(record.getOutcome().getRequest()));
+            }
+        });
     }
 
     List<EventStamp> readStamps(List<Long> positions) throws IOException {

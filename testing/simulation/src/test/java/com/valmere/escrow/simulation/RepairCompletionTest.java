@@ -75,6 +75,20 @@ class RepairCompletionTest extends SalvageFixture {
     }
 
     @Test
+    void refusalOfAStoppedLogStaysFinalAfterEveryRebuild() throws IOException {
+        sellItems(1, 1);
+        Request sale = createSale(9_000);
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
+
+        rebuildStore(copyLogs());
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(410);
+
+        rebuildStore(List.of());
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(410);
+        sellItems(1, 1);
+    }
+
+    @Test
     void salvageCompletesAfterAnEarlierSalvageIsPruned() {
         sellItems(1, 1);
         sellItems(1, 1);

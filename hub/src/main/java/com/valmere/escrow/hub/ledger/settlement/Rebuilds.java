@@ -11,6 +11,7 @@ import com.valmere.escrow.hub.wire.AppendMergeRecords;
 import com.valmere.escrow.hub.wire.BookGaps;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.MergedBranches;
+import com.valmere.escrow.hub.wire.QueryResult;
 import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.StageSalvage;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * rebuild only ends its history, so that an audit no longer waits for the part that is lost.
  */
 public final class Rebuilds {
+    private static final int MAX_PAGE_SIZE_BYTES = 512 << 10;
 
     private final Sessions sessions;
     private final Divergences divergences;
@@ -75,6 +77,21 @@ public final class Rebuilds {
                 getImage().toBuilder().clearBookedSums().clearMergedHistories().clearFragments();
         summary.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
         return summary.build();
+    }
+
+    /** Fills {@code result} with a page of {@link #createSummary}. */
+    public void listRebuilds(int firstIndex, QueryResult.Builder result) {
+        RebuildsImage summary = createSummary();
+        RebuildsImage.Builder page = firstIndex == 0 ? summary.toBuilder().clearRebuilds() : RebuildsImage.newBuilder();
+        int index = Math.max(0, firstIndex);
+        for (int sizeBytes = 0; index < summary.getRebuildsCount() && sizeBytes < MAX_PAGE_SIZE_BYTES; index++) {
+            page.addRebuilds(summary.getRebuilds(index));
+            sizeBytes += summary.getRebuilds(index).getSerializedSize();
+        }
+        result.setRebuilds(page);
+        if (index < summary.getRebuildsCount()) {
+            result.setNext(index);
+        }
     }
 
     public void restore(RebuildsImage restoredImage) {
@@ -241,6 +258,9 @@ public final class Rebuilds {
                     .filter(rebuild -> rebuild.getStore() == store)
                     .forEach(branches::addRebuilds);
             branches.getRebuildsBuilderList().forEach(Rebuilds::clearRestartPointLists);
+            if (settings.isAtLeast(FormatVersion.V3)) {
+                branches.setFormatVersion(settings.getFormatVersion());
+            }
             return findRestartPoint(session) == null
                     ? branches
                     : branches.setUnusedRebuild(branches.getRebuildsList().getLast());
