@@ -120,7 +120,7 @@ final class Shard {
         catalog = new Catalog(table, sessions, grants, foundLimits);
         accounts = new Accounts(table, sessions, refills, watchedKeys, records, restores, clock, settings);
         denials = new Denials(sessions, grants, settings);
-        borrows = new Borrows(sessions, grants, recalls, policy, denials, clock);
+        borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
         settlement = new Settlement(table, sessions, recalls, catalog, records);
         adjustments = new Adjustments(
                 catalog, refills, stockRecords, foundLimits, watchedKeys, records, restores, settings, clock);
@@ -242,7 +242,7 @@ final class Shard {
             case UPDATE_SETTINGS -> updateSettings(command);
             case TICK -> {
                 clock.countTick();
-                refills.balanceSlices().expirePrefetches(table);
+                refills.expireHolds(table);
                 stormDetector.countTick();
                 if (!stormDetector.isStorm()) {
                     rebalancer.runPasses(this::isAwaited);

@@ -1,5 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.BalanceView;
@@ -13,12 +15,15 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PutItem;
+import com.valmere.escrow.hub.wire.RebuildStore;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.Tick;
 import com.valmere.escrow.protocol.FormatVersion;
+import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -137,6 +142,43 @@ final class ModelChain {
     void setOversellLimit(long key, long limit) {
         apply(LedgerCommand.newBuilder()
                 .setPutItem(PutItem.newBuilder().setSku("item-" + key).setOversellLimit(limit)));
+    }
+
+    void setBlocked(long key, boolean isBlocked) {
+        apply(LedgerCommand.newBuilder()
+                .setPutItem(PutItem.newBuilder().setSku("item-" + key).setBlocked(isBlocked)));
+    }
+
+    /** Merges a borrow of {@code store} for which no sale waits. */
+    void borrowWithoutSale(ModelStore store, long key, long quantity) {
+        mergeReport(store.createReport(Integer.MAX_VALUE).toBuilder()
+                .addBorrows(Borrow.newBuilder().setKey(key).setQuantity(quantity))
+                .build());
+    }
+
+    /** Restarts {@code store}, whose events must all be merged, without slices or items. */
+    void repairStore(ModelStore store) {
+        expireSession(store);
+        Report finalReport = store.createReport(0);
+        long epoch = finalReport.getEpoch() + 1;
+        CommandResult result = apply(LedgerCommand.newBuilder()
+                .setRebuildStore(RebuildStore.newBuilder()
+                        .setFinalReport(finalReport)
+                        .setRestartPoint(RestartPoint.newBuilder()
+                                .setTarget(RestartPoint.Target.TARGET_RUNNING_STORE)
+                                .setPosition(finalReport.getEndPosition())
+                                .setArchivedPosition(finalReport.getEndPosition())
+                                .setEpoch(epoch))));
+        assertThat(result.getStatus()).isEqualTo(CommandResult.Status.STATUS_OK);
+        store.restartInEpoch(epoch);
+    }
+
+    /** Like {@link #runUntilConverged}, but also outlasts the holds of borrows, and the passes that follow them. */
+    void runUntilIdle() {
+        for (int i = 0; i < 3; i++) {
+            runUntilConverged();
+        }
+        assertThat(ledger.needsTick()).as("rebalancing has ended").isFalse();
     }
 
     CommandResult importAccount(long key, long points, int homeStore) {

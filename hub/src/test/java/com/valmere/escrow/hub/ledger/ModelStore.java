@@ -164,6 +164,15 @@ final class ModelStore {
         waitingSales.clear();
     }
 
+    /** Forgets all but the log's position, as a store does that adopts a restart point. */
+    void restartInEpoch(long restartEpoch) {
+        expireLease();
+        List.of(slices, standbyParts, stockRecords, foundUsage, foundLimits).forEach(Map::clear);
+        epoch = restartEpoch;
+        appliedDirective = 0;
+        catalogSize = 0;
+    }
+
     void beginRecovery() {
         if (isPartitioned()) {
             epoch++;

@@ -7,6 +7,7 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member's points can be spent in a cut at their home store, and meanwhile at every other store. */
 class PointsTest {
@@ -75,6 +76,57 @@ class PointsTest {
 
         assertThat(tickCount).isEqualTo(expectedTickCount);
         assertThat(chain.createReply(other).getDirectives(0).hasDenial()).isTrue();
+    }
+
+    @Test
+    void theDenialOfACoveredPrefetchStatesTheObtainablePoints() {
+        Borrow.Builder prefetch =
+                Borrow.newBuilder().setKey(account).setQuantity(5_000).setIsPrefetch(true);
+        for (int i = 0; i < 2; i++) {
+            chain.mergeReport(
+                    home.createReport(0).toBuilder().addBorrows(prefetch).build());
+            home.applyReply(chain.createReply(home));
+        }
+
+        assertThat(home.getExclusive(account)).isEqualTo(5_000);
+        assertThat(home.denials).containsEntry(account, BALANCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pointsThatNoSaleRedeemsReturnToThePool(boolean isCutAtExpiry) {
+        chain.borrowWithoutSale(other, account, BALANCE);
+        other.applyReply(chain.createReply(other));
+        chain.exchangeMessages(other);
+        assertThat(other.getExclusive(account)).isEqualTo(BALANCE);
+
+        if (isCutAtExpiry) {
+            chain.cutStore(other);
+        }
+        chain.runUntilIdle();
+        chain.healStore(other);
+
+        assertThat(other.getExclusive(account)).isZero();
+        assertThat(home.getSlice(account) + other.getSlice(account)).isEqualTo(BALANCE);
+    }
+
+    @Test
+    void aHomeStoreThatIsCutOffDuringTheImportGetsItsSliceAfterTheHeal() {
+        long importedAccount = Keys.ofAccount("43");
+        chain.cutStore(home);
+        chain.importAccount(importedAccount, 5_000, 1);
+
+        chain.healStore(home);
+
+        assertThat(home.getSlice(importedAccount)).isEqualTo(5_000);
+    }
+
+    @Test
+    void aRepairedHomeStoreGetsItsSliceAgain() {
+        chain.repairStore(home);
+        chain.runUntilIdle();
+
+        assertThat(home.getSlice(account)).isEqualTo(BALANCE);
     }
 
     /** Returns the points that the shard grants in its first reply. */

@@ -43,6 +43,18 @@ class RandomScheduleTest {
         new Schedule(475).run();
     }
 
+    @Test
+    void everyScheduleWithBlocksRepairsAndUnusedBorrowsConverges() throws IOException {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Schedule schedule = new Schedule(seed);
+            try {
+                schedule.runWithSuppressedPasses();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+    }
+
     private static final class Schedule {
         final Random random;
         final ModelChain chain;
@@ -86,6 +98,7 @@ class RandomScheduleTest {
             chain.runUntilConverged();
             chain.runUntilConverged();
             assertThat(chain.ledger.needsTick()).as("rebalancing has ended").isFalse();
+            keys.forEach(this::checkOwnGoods);
             keys.forEach(this::checkConvergence);
             assertThat(ModelChain.serialize(snapshot))
                     .as("a snapshot is frozen")
@@ -93,6 +106,42 @@ class RandomScheduleTest {
             assertThat(ModelChain.serialize(chain.followers.getFirst().captureSnapshot()))
                     .as("a restored replica stays equal")
                     .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+        }
+
+        /** Ends each round of steps with one event that suppresses a pass, and checks the slices once it is over. */
+        void runWithSuppressedPasses() {
+            long key = keys.get(1);
+            for (int round = 0; round < 8; round++) {
+                ModelStore store = chain.stores.get(random.nextInt(chain.stores.size()));
+                int kind = random.nextInt(3);
+                chain.setBlocked(key, kind == 0);
+                for (int step = 0; step < STEP_COUNT / 8; step++) {
+                    runStep(chain.stores.get(random.nextInt(chain.stores.size())), key);
+                }
+                network.clear();
+                chain.runUntilIdle();
+                if (kind == 0) {
+                    chain.setBlocked(key, false);
+                } else if (kind == 1) {
+                    chain.repairStore(store);
+                } else {
+                    chain.borrowWithoutSale(store, key, random.nextInt(1, 30));
+                }
+                chain.runUntilIdle();
+                keys.forEach(this::checkOwnGoods);
+            }
+        }
+
+        /** If the balance covers the positive stock records, every store could sell its own goods in a cut. */
+        void checkOwnGoods(long key) {
+            long located = chain.stores.stream()
+                    .mapToLong(store -> Math.max(0, store.getStock(key)))
+                    .sum();
+            if (Keys.isItem(key) && getTrueBalance(key) >= located) {
+                chain.stores.forEach(store -> assertThat(store.getSlice(key))
+                        .as("the slice of key %d at store %d covers its stock record", key, store.number)
+                        .isGreaterThanOrEqualTo(store.getStock(key)));
+            }
         }
 
         void runStep(ModelStore store, long key) {

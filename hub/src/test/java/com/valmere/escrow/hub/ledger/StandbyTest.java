@@ -79,6 +79,18 @@ class StandbyTest {
     }
 
     @Test
+    void aBorrowAboveTheBalanceIsExhaustedAlthoughEveryUnitIsHeldElsewhere() {
+        long key = chain.addDeliveredItem(5);
+        chain.setOversellLimit(key, 0);
+        chain.runUntilConverged();
+        chain.cutStore(first);
+
+        assertThat(chain.sellUnits(second, key, 100)).isFalse();
+
+        assertThat(second.causes).containsEntry(key, ShortageCause.SHORTAGE_CAUSE_EXHAUSTED);
+    }
+
+    @Test
     void strictEscrowTakesTheMarginsBackAlsoFromAStoreThatWasCutOff() {
         long key = chain.addDeliveredItem(30);
         chain.cutStore(first);

@@ -104,6 +104,7 @@ public final class Accounts {
             Session homeStore = sessions.find(command.getHomeStores(row));
             if (homeStore != null) {
                 refills.refillSlice(account, homeStore);
+                refills.deferRefill(account.getKey(), homeStore);
             }
             appliedCount++;
             totalPoints = Quantities.add(totalPoints, command.getPoints(row));

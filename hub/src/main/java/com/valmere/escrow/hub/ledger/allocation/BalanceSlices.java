@@ -3,7 +3,6 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
-import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import java.util.List;
 
 /**
@@ -56,16 +55,6 @@ public record BalanceSlices(
         if (hasUnreachableExcess(escrow)) {
             watchedKeys.markForReview(escrow);
         }
-    }
-
-    /** Issues the demotions that expired prefetches have deferred. */
-    public void expirePrefetches(EscrowTable table) {
-        prefetchHolds.expireHolds(hold -> {
-            Session session = sessions.get(hold.getStore());
-            if (session.isLive()) {
-                restoreReserve(table.get(hold.getKey()), session);
-            }
-        });
     }
 
     /** Recalls standby points that exceed the balance. */

@@ -36,6 +36,7 @@ public final class Borrows {
     private final Recalls recalls;
     private final AllocationPolicy policy;
     private final Denials denials;
+    private final Refills refills;
     private final LedgerClock clock;
     private final Long2ObjectSortedMap<Int2ObjectLinkedOpenHashMap<Borrower>> queues = new Long2ObjectAVLTreeMap<>();
 
@@ -45,12 +46,14 @@ public final class Borrows {
             Recalls recalls,
             AllocationPolicy policy,
             Denials denials,
+            Refills refills,
             LedgerClock clock) {
         this.sessions = sessions;
         this.grants = grants;
         this.recalls = recalls;
         this.policy = policy;
         this.denials = denials;
+        this.refills = refills;
         this.clock = clock;
     }
 
@@ -161,6 +164,7 @@ public final class Borrows {
                     policy.getTarget(escrow, session),
                     grants.getGrantable(escrow, session, 0) - shortage - laterShortage);
             grants.grantUnits(escrow, session, shortage + Math.max(0, surplus), reclaimable);
+            refills.awaitSale(escrow, session);
             removeBorrower(borrower);
         }
         return List.of();

@@ -8,6 +8,7 @@ import com.valmere.escrow.hub.ledger.table.Escrow;
 import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.SoldOutImage;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.ShortageCause;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
@@ -37,7 +38,10 @@ public final class Denials {
 
     /** Refuses a borrow of more than the store could obtain. Accounts and gift cards are too many to mark. */
     public void denyBorrow(Escrow escrow, Session session, long quantity, long obtainable) {
-        if (obtainable > 0 || !(escrow instanceof Item)) {
+        // A marker has the cause of one unit.
+        boolean hasOtherCause =
+                settings.isAtLeast(FormatVersion.V3) && getCause(escrow, quantity) != getCause(escrow, 1);
+        if (obtainable > 0 || !(escrow instanceof Item) || hasOtherCause) {
             long available = Math.max(obtainable, escrow.getExclusive(session));
             session.getDirectives()
                     .addDenial(escrow.getKey(), available, escrow.getBalance(), getCause(escrow, quantity));
@@ -47,6 +51,14 @@ public final class Denials {
                 markersByKey.computeIfAbsent(escrow.getKey(), _ -> new Markers(getCause(escrow, 1), new BitSet()));
         markers.stores().set(session.getStore());
         session.getDirectives().addSoldOut(escrow.getKey(), markers.cause());
+    }
+
+    /** States all that the store could obtain, because the store applies the denial to a sale that has begun to wait since. */
+    public void denyPrefetch(Escrow escrow, Session session, long quantity) {
+        long obtainable = settings.isAtLeast(FormatVersion.V3)
+                ? grants.getSupply(escrow).obtainable()
+                : escrow.getExclusive(session);
+        denyBorrow(escrow, session, quantity, obtainable);
     }
 
     public void denyUnknownKey(long key, Session session) {

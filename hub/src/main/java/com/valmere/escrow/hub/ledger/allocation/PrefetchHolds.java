@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * The recent prefetches. The report of another purchase on the same account must not demote points that are about to be
+ * The recent prefetches and granted borrows. The report of another purchase on the same account must not demote points that are about to be
  * redeemed. A hold never delays another store's borrow.
  */
 public final class PrefetchHolds {
@@ -42,6 +42,21 @@ public final class PrefetchHolds {
                     .setUnredeemedCount(hold.getUnredeemedCount() + 1)
                     .build());
         }
+    }
+
+    /**
+     * Holds the units that a borrow has just obtained, and makes their return due at the expiry, because the sale may never
+     * be made. The shard's rate of grants bounds these holds.
+     */
+    void holdGrant(long key, int store) {
+        PrefetchHold hold = holds.getOrDefault(new HoldId(key, store), PrefetchHold.getDefaultInstance());
+        addHold(hold.toBuilder()
+                .setKey(key)
+                .setStore(store)
+                .setExpiryTick(clock.getTickCount() + HOLD_TICK_COUNT)
+                .setUnredeemedCount(Math.max(1, hold.getUnredeemedCount()))
+                .setIsDemotionDue(true)
+                .build());
     }
 
     /** Ends the hold once each of its prefetches has had a redemption. */

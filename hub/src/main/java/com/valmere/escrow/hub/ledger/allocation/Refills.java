@@ -3,7 +3,9 @@ package com.valmere.escrow.hub.ledger.allocation;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
+import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import com.valmere.escrow.protocol.FormatVersion;
 import java.util.List;
 
 /**
@@ -52,6 +54,58 @@ public record Refills(
             rebalancer.markLent(item);
         } else if (isPlanned(item)) {
             rebalancer.requestPassForRelease(item, session);
+        }
+    }
+
+    /** Call after granting a borrow. Its sale's report rebalances the key, or else {@link #expireHolds} does. */
+    void awaitSale(Escrow escrow, Session session) {
+        if (!grants.settings().isAtLeast(FormatVersion.V3)) {
+            return;
+        }
+        if (escrow instanceof Item item && item.mayHaveStandby()) {
+            rebalancer.markLent(item);
+            balanceSlices.prefetchHolds().holdGrant(item.getKey(), session.getStore());
+        } else if (escrow.isAccount()) {
+            balanceSlices.prefetchHolds().holdGrant(escrow.getKey(), session.getStore());
+        }
+    }
+
+    /** Undoes the borrows that no sale has used, and issues the demotions that expired holds have deferred. */
+    public void expireHolds(EscrowTable table) {
+        balanceSlices.prefetchHolds().expireHolds(hold -> {
+            Escrow escrow = table.get(hold.getKey());
+            Session session = sessions.get(hold.getStore());
+            if (escrow instanceof Item item) {
+                if (rebalancer.isLent(item)) {
+                    requestPassIfPlanned(item);
+                }
+            } else if (session.isLive()) {
+                balanceSlices.restoreReserve(escrow, session);
+            } else {
+                deferRefill(escrow.getKey(), session);
+            }
+        });
+    }
+
+    /** Has a partitioned store's next fence resize its slice of {@code key}, by queueing an empty grant for it to cancel. */
+    public void deferRefill(long key, Session session) {
+        if (!session.isLive() && !session.isRetiring() && grants.settings().isAtLeast(FormatVersion.V3)) {
+            session.getDirectives().addStandbyGrant(key, 0);
+        }
+    }
+
+    /** Requests the passes that could neither grant to nor recall from {@code session} before its new epoch. */
+    public void requestPassesAfterFence(EscrowTable table, Session session) {
+        for (int index = 0; index < table.getItemCount(); index++) {
+            Item item = table.getItem(index);
+            if (!item.mayHaveStandby()) {
+                continue;
+            }
+            if (item.hasFlag(Escrow.Flag.OWN_GOODS_UNCOVERED) && session.holdsSlice(item)) {
+                rebalancer.requestPass(item);
+            } else if (item.isCarriedBy(session)) {
+                rebalancer.requestPassIfLow(item, session);
+            }
         }
     }
 

@@ -212,7 +212,12 @@ public record ItemCommands(
         }
         if (command.hasBlocked() && fencingToken >= label.getBlockedToken()) {
             label.setBlockedToken(fencingToken);
+            boolean isUnblocking = item.hasFlag(Escrow.Flag.BLOCKED) && !command.getBlocked();
             catalog.setBlocked(item, command.getBlocked());
+            if (isUnblocking && settings.isAtLeast(FormatVersion.V3)) {
+                // Passes skip a blocked item.
+                refills.requestPassIfPlanned(item);
+            }
         }
         catalog.setLabel(item, label.setVersion(label.getVersion() + 1).build());
     }

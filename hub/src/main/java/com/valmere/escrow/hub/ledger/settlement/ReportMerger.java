@@ -128,7 +128,9 @@ public record ReportMerger(
         }
         sessionCommands.restartSession(session, epoch);
         if (!keepsSlices) {
-            sessionCommands.dropSlices(session, true);
+            sessionCommands
+                    .dropSlices(session, true)
+                    .forEach(key -> parts.refills().deferRefill(key, session));
         }
         stageOverdrafts(session, reports);
         if (session.isRetired()) {
@@ -220,6 +222,9 @@ public record ReportMerger(
         // Otherwise, after a recovery that lapses once, each slice that the cut emptied would be refilled only by a
         // borrow.
         cancelledKeys.forEach(key -> repeatCancelledWork(table.get(key), session));
+        if (isNewEpoch && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+            parts.refills().requestPassesAfterFence(table, session);
+        }
         sessions.markForReview(session);
     }
 
@@ -241,6 +246,9 @@ public record ReportMerger(
                 parts.refills().requestGroupPassIfPlanned(item, session);
             }
         } else {
+            if (escrow.isAccount() && parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+                parts.refills().refillSlice(escrow, session);
+            }
             parts.refills().balanceSlices().restoreReserve(escrow, session);
         }
     }
@@ -261,7 +269,7 @@ public record ReportMerger(
                     session, borrow.toBuilder().setQuantity(quantity).build());
             watchedKeys.markForReview(escrow);
         } else {
-            denials.denyBorrow(escrow, session, borrow.getQuantity(), escrow.getExclusive(session));
+            denials.denyPrefetch(escrow, session, borrow.getQuantity());
         }
     }
 

@@ -196,17 +196,23 @@ public record SessionCommands(
         }
     }
 
-    void dropSlices(Session session, boolean includesGiftCards) {
+    /** Returns the keys of the accounts of which {@code session} held a slice. */
+    LongList dropSlices(Session session, boolean includesGiftCards) {
+        LongList accountKeys = new LongArrayList();
         for (int index = 0; index < table.getItemCount(); index++) {
             table.getItem(index).cancelInitialShare(session);
             dropSlice(session, table.getItem(index));
         }
         for (int index = 0; index < table.getBalanceCount(); index++) {
             Escrow balance = table.getBalance(index);
+            if (balance.isAccount() && balance.getHeld(session) > 0) {
+                accountKeys.add(balance.getKey());
+            }
             if (includesGiftCards || balance.isAccount()) {
                 dropSlice(session, balance);
             }
         }
+        return accountKeys;
     }
 
     private static void dropSlice(Session session, Escrow escrow) {
