@@ -283,6 +283,27 @@ class BorrowTest {
     }
 
     @Test
+    void aDeclinedPrefetchIsNotRepeatedAndRefusesNoSale() {
+        long account = store.addAccount("42", 20_000, 0);
+        List<Borrow> borrows = store.hubs.getShardOfKey(account).borrows;
+        store.post("/v1/prefetch", Map.of("account", "42"));
+        store.simulator.runUntil(() -> borrows.size() == 1);
+
+        store.hubs.pushDenial(account, 20_000);
+        store.simulator.runFor(1_500);
+        assertThat(borrows).hasSize(1);
+
+        CompletableFuture<HttpResponse> sale = store.sendPost(
+                store.getLeader(),
+                "/v1/sales",
+                store.createBody(Map.of("lines", List.of(), "account", "42", "redeem_points", 8_000)));
+        store.simulator.runUntil(() -> borrows.size() == 2);
+        store.hubs.pushDenial(account, 20_000);
+        store.hubs.pushGrant(account, 8_000);
+        assertThat(store.await(sale).status()).isEqualTo(201);
+    }
+
+    @Test
     void overloadIsRefusedAtOnceAndRecordsNothing() {
         NodeId leader = store.getLeader();
         List<CompletableFuture<HttpResponse>> sales = Stream.generate(

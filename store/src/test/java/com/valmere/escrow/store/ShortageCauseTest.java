@@ -2,6 +2,7 @@ package com.valmere.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
 import com.valmere.escrow.protocol.wire.ShortageCause;
@@ -75,6 +76,37 @@ class ShortageCauseTest {
                         .setCause(ShortageCause.SHORTAGE_CAUSE_EXHAUSTED));
 
         assertThat(getCause(store.await(sale))).isEqualTo(expected);
+    }
+
+    @Test
+    void aMarkerOfUnitsHeldElsewhereDoesNotDecideTheCauseOfALargerQuantity() {
+        store.applyDirectives(
+                milk,
+                Directive.newBuilder()
+                        .setSoldOut(KeyList.newBuilder().addKeys(milk))
+                        .setCause(ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE));
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 100);
+        store.simulator.runFor(100);
+
+        store.hubs.pushDenial(milk, 0);
+
+        assertThat(getCause(store.await(sale))).isEqualTo("exhausted");
+    }
+
+    @Test
+    void theDenialOfAPrefetchDoesNotRefuseASaleThatFollowsADelivery() {
+        List<Borrow> borrows = store.hubs.getShardOfKey(milk).borrows;
+        store.post("/v1/prefetch", StoreFixture.createBasket("milk", 1));
+        store.simulator.runUntil(() -> borrows.size() == 1);
+        store.postOperation("/v1/deliveries", StoreFixture.createBasket("milk", 24));
+        CompletableFuture<HttpResponse> sale = store.sendSale("milk", 1);
+        store.simulator.runUntil(() -> borrows.size() == 2);
+
+        store.applyDirectives(
+                milk, Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(milk)));
+        store.applyDirectives(milk, Directive.newBuilder().setPromotion(ScriptedHubs.createQuantity(milk, 24)));
+
+        assertThat(store.await(sale).status()).isEqualTo(201);
     }
 
     @Test

@@ -49,6 +49,9 @@ public final class Borrows {
         boolean isPrefetchUnsent;
 
         boolean isInFlight;
+        /** Whether a borrow that predates a need is unanswered, so that the next denial may be outdated. */
+        boolean hasEarlierBorrow;
+
         long sendTimeMs;
         /** What the last denial said that the store could obtain. */
         long obtainable = Limits.MAX_BALANCE;
@@ -81,6 +84,7 @@ public final class Borrows {
         Demand demand = getDemands(key).computeIfAbsent(key, _ -> new Demand());
         if (demand.needs.isEmpty() && demand.prefetchQuantity > 0) {
             // A prefetch is neither urgent nor hedged, so the sale sends a borrow of its own.
+            demand.hasEarlierBorrow |= demand.isInFlight;
             demand.isInFlight = false;
         }
         demand.needs.merge(
@@ -234,6 +238,7 @@ public final class Borrows {
         }
         long slice = state.getSlices().getExclusive(key);
         demand.isInFlight = false;
+        demand.hasEarlierBorrow = false;
         demand.obtainable = Limits.MAX_BALANCE;
         if (slice >= demand.prefetchQuantity || Keys.isAccount(key)) {
             demand.prefetchQuantity = 0;
@@ -271,11 +276,17 @@ public final class Borrows {
         }
         demand.isInFlight = false;
         demand.obtainable = obtainable;
-        demand.prefetchQuantity = Keys.isAccount(key) ? Math.min(demand.prefetchQuantity, obtainable) : 0;
+        // The denial of an obtainable quantity means that the shard declines the prefetch.
+        demand.prefetchQuantity = Keys.isAccount(key) && obtainable < demand.prefetchQuantity ? obtainable : 0;
         boolean isSoldOut = !state.getSessionOfKey(key).canBorrow(key);
+        boolean isCurrent = !demand.hasEarlierBorrow;
+        demand.hasEarlierBorrow = false;
         demand.needs.forEach((waiter, need) -> {
-            if (isSoldOut || (need.isRequested() && need.quantity() > obtainable)) {
+            if (isCurrent && need.isRequested() && need.quantity() > obtainable) {
                 waiter.recordDenial(key, obtainable, causeOfQuantity.apply(need.quantity()));
+                affected.add(waiter);
+            } else if (isSoldOut) {
+                // The attempt decides whether the marker refuses this need.
                 affected.add(waiter);
             }
         });

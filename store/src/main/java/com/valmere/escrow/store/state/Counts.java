@@ -19,10 +19,15 @@ final class Counts {
             if (released > 0) {
                 outcome.getReleaseBuilder().addKeys(key).addQuantities(released);
             }
-            long releasedStandby = released - state.getSlices().getExclusive(key);
-            if (releasedStandby > 0) {
-                record.getStandbyChangesBuilder().addKeys(key).addQuantities(-releasedStandby);
-            }
+            addStandbyRelease(state, record, key, released);
+        }
+    }
+
+    /** Adds to {@code record} the part of {@code released} that exceeds the exclusive part. */
+    static void addStandbyRelease(StoreState state, LogRecord.Builder record, long key, long released) {
+        long releasedStandby = released - state.getSlices().getExclusive(key);
+        if (releasedStandby > 0) {
+            record.getStandbyChangesBuilder().addKeys(key).addQuantities(-releasedStandby);
         }
     }
 }

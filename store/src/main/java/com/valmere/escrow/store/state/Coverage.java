@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.state;
 
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
@@ -77,7 +78,7 @@ final class Coverage {
         Long2LongMap debits = new Long2LongLinkedOpenHashMap();
         for (ShortDebit debit : shortDebits) {
             long key = debit.key();
-            if (!state.getSessionOfKey(key).canBorrow(key)) {
+            if (!state.getSessionOfKey(key).canBorrow(key) && !needsBorrowForCause(debit)) {
                 continue;
             }
             long obtainable = findObtainable(key);
@@ -144,6 +145,15 @@ final class Coverage {
         if (spendable < quantity) {
             shortDebits.add(new ShortDebit(key, quantity, spendable));
         }
+    }
+
+    /** A marker of units that are held elsewhere shows only that the chain has one, so it may lack a larger quantity. */
+    private boolean needsBorrowForCause(ShortDebit debit) {
+        Session session = state.getSessionOfKey(debit.key());
+        return state.isAtLeast(FormatVersion.V3)
+                && session.isLive()
+                && debit.requested() > 1
+                && session.soldOutMarkers.getCause(debit.key()) == ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
     }
 
     private long getPartitionedQuantity(long key) {

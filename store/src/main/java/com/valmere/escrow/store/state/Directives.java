@@ -170,7 +170,16 @@ final class Directives {
     private void applySoldOut(Session session, Directive directive) {
         boolean isHeldElsewhere =
                 state.isUpgraded() && directive.getCause() == ShortageCause.SHORTAGE_CAUSE_HELD_ELSEWHERE;
-        directive.getSoldOut().getKeysList().forEach(key -> session.soldOutMarkers.addMarker(key, isHeldElsewhere));
+        directive.getSoldOut().getKeysList().stream()
+                .filter(key -> !mayHaveUnmergedStock(session, key))
+                .forEach(key -> session.soldOutMarkers.addMarker(key, isHeldElsewhere));
+    }
+
+    /** Returns whether the shard may have issued a marker before it merged a credit or a count of the item. */
+    private boolean mayHaveUnmergedStock(Session session, long itemKey) {
+        return state.isAtLeast(FormatVersion.V3)
+                && (state.getSlices().getStandby(itemKey) > 0
+                        || state.getStockRecords().hasCountedStockAfter(itemKey, session.getMergedPosition()));
     }
 
     private void applyFoundLimits(int shard, FoundLimits limits) {
@@ -188,7 +197,7 @@ final class Directives {
             }
         }
         if (!state.getSession(shard).isRetired()) {
-            state.getPendingDeliveries().bookKnownLines(state.getCatalog()).forEach(state::appendOperation);
+            state.bookPendingLines();
         }
     }
 

@@ -192,7 +192,7 @@ final class Evaluation {
             case Operation.Return saleReturn ->
                 request.getOriginal().getStore() == store
                         ? recordReversal(reversals -> reversals.prepareReturn(saleReturn, outcome))
-                        : recordUnlessRefused(Reversals.checkReturnWithoutOriginal(state, saleReturn));
+                        : recordReturnOfOtherStore(saleReturn);
             case Operation.Delivery delivery -> recordDelivery(delivery);
             case Operation.Count count -> recordCount(count);
             case Operation.WriteOff _ -> recordOutcome();
@@ -228,12 +228,21 @@ final class Evaluation {
         return refusalCode == null ? recordCredit() : refuseOperation(Refusals.of(refusalCode));
     }
 
+    private Result recordReturnOfOtherStore(Operation.Return saleReturn) {
+        Result result = recordUnlessRefused(Reversals.checkReturnWithoutOriginal(state, saleReturn));
+        if (!outcome.hasRefusal()) {
+            Reversals.withdrawPoints(state, saleReturn.accountKey(), saleReturn.reversePoints());
+        }
+        return result;
+    }
+
     /** @param preparer completes the outcome, or returns a refusal code */
     private Result recordReversal(Function<Reversals, Refusal.@Nullable Code> preparer) {
         Reversals reversals = new Reversals(state, RequestCodec.getOriginalIdentity(request));
         Result result = recordUnlessRefused(preparer.apply(reversals));
         if (!outcome.hasRefusal()) {
             reversals.restoreAllowance();
+            reversals.withdrawEarnedPoints(outcome);
         }
         return result;
     }
@@ -242,6 +251,10 @@ final class Evaluation {
         Result result = recordCredit();
         if (!outcome.hasRefusal()) {
             state.getPendingDeliveries().addLines(identity, delivery);
+            // A catalog page may have been applied since the request was parsed.
+            if (!delivery.pendingLines().isEmpty() && state.isAtLeast(FormatVersion.V3)) {
+                state.bookPendingLines();
+            }
         }
         return result;
     }

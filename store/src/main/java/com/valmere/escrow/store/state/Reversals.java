@@ -47,7 +47,7 @@ final class Reversals {
         }
         if (!original.getOutcome().hasRefusal()) {
             EncodedRequest sale = original.getOutcome().getRequest();
-            outcome.setVoidedSale(sale).setOverdraft(original.getOutcome().getOverdraft());
+            outcome.setVoidedSale(sale).setOverdraft(getRestorableOverdraft(original));
             restoredPoints = sale.getRedeemPoints();
         }
         return null;
@@ -85,7 +85,7 @@ final class Reversals {
         }
         restoredPoints = saleReturn.restorePoints();
         // The points that came from the slice are restored first, and then those from the roaming allowance.
-        long slicePoints = sale.getRedeemPoints() - original.getOutcome().getOverdraft();
+        long slicePoints = sale.getRedeemPoints() - getRestorableOverdraft(original);
         outcome.setReturnedTotals(totals)
                 .setOverdraft(Math.clamp(totals.getRestoredPoints() - slicePoints, 0, restoredPoints));
         return null;
@@ -115,9 +115,50 @@ final class Reversals {
             return;
         }
         long accountKey = original.getOutcome().getRequest().getAccountKey();
-        if (original.getPosition() > state.getSessionOfKey(accountKey).getMergedPosition()) {
+        if (!isMerged(original)) {
             state.getSpending(state.getShard(accountKey)).removeSpending(accountKey, restoredPoints);
         }
+    }
+
+    /** Calls {@link #withdrawPoints} for the accepted {@code reversal}, unless the shard cannot have the original yet. */
+    void withdrawEarnedPoints(Outcome.Builder reversal) {
+        EncodedRequest request = reversal.hasVoidedSale() ? reversal.getVoidedSale() : reversal.getRequest();
+        long points = reversal.hasVoidedSale() ? request.getEarnPoints() : request.getReversePoints();
+        Session session = state.getSessionOfKey(request.getAccountKey());
+        if (original == null || session.isLive() || original.getPosition() <= session.getPartitionPosition()) {
+            withdrawPoints(state, request.getAccountKey(), points);
+        }
+    }
+
+    /** Takes reversed points off the slice, the exclusive part first, and counts them against the roaming allowance. */
+    static void withdrawPoints(StoreState state, long accountKey, long points) {
+        if (points == 0 || !state.isAtLeast(FormatVersion.V3)) {
+            return;
+        }
+        state.getSpending(state.getShard(accountKey))
+                .addSpending(accountKey, points, state.getLog().getPosition());
+        long released = Math.min(points, state.getSlices().getSlice(accountKey));
+        if (released > 0) {
+            LogRecord.Builder record = LogRecord.newBuilder();
+            record.getReleaseBuilder().addKeys(accountKey).addQuantities(released);
+            Counts.addStandbyRelease(state, record, accountKey, released);
+            state.appendRecord(record);
+        }
+    }
+
+    /**
+     * Returns the points of {@code sale} whose refund returns to the roaming allowance. Once the shard has debited an overdraft,
+     * the allowance table counts it, so its refund joins the slice like any other.
+     */
+    private long getRestorableOverdraft(LogRecord sale) {
+        return state.isAtLeast(FormatVersion.V3) && isMerged(sale)
+                ? 0
+                : sale.getOutcome().getOverdraft();
+    }
+
+    private boolean isMerged(LogRecord sale) {
+        long accountKey = sale.getOutcome().getRequest().getAccountKey();
+        return sale.getPosition() <= state.getSessionOfKey(accountKey).getMergedPosition();
     }
 
     private boolean isVoided() {

@@ -31,6 +31,10 @@ public final class StockRecords {
         return encoded == 0 ? 0 : CodedInputStream.decodeZigZag64(encoded - 1);
     }
 
+    boolean hasCountedStockAfter(long itemKey, long position) {
+        return countPositions.getValue(itemKey) > position && getStock(itemKey) > 0;
+    }
+
     long getRemainingFoundLimit(long itemKey) {
         return Math.max(0, foundLimits.getValue(itemKey) - foundQuantities.getValue(itemKey));
     }

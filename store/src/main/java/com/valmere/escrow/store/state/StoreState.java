@@ -330,6 +330,11 @@ public final class StoreState {
         appendRecord(LogRecord.newBuilder().setOutcome(createOutcome(RequestCodec.encodeRequest(request))));
     }
 
+    /** Logs a delivery for each pending line whose item is in the catalog. */
+    void bookPendingLines() {
+        pendingDeliveries.bookKnownLines(catalog).forEach(this::appendOperation);
+    }
+
     /** Returns the start of an outcome of {@code request} in the command that is being applied. */
     Outcome.Builder createOutcome(EncodedRequest request) {
         return Outcome.newBuilder()
@@ -367,7 +372,15 @@ public final class StoreState {
         archivedPosition = Math.max(archivedPosition, progress.getArchivedPosition());
         for (int i = 0; i < sessions.size(); i++) {
             sessions.get(i).advanceMergedPosition(progress.getMergedPositions(i));
-            spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
+            if (isAtLeast(FormatVersion.V3)) {
+                spending.get(i)
+                        .markMergedSeparately(
+                                progress.getMergedPositions(i),
+                                progress.getLedgerIndexes(i),
+                                progress.getAllowanceIndexes(i));
+            } else {
+                spending.get(i).markMerged(progress.getMergedPositions(i), progress.getLedgerIndexes(i));
+            }
             spending.get(i).forgetReflected(progress.getAllowanceIndexes(i));
         }
         if (isAtLeast(FormatVersion.V3)) {

@@ -2,6 +2,8 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.store.wire.SpendingSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -15,8 +17,9 @@ public final class UnreflectedSpending {
     /** @param watermark the last position if the spending is unmerged, and otherwise the ledger index of the merge */
     private record Entry(long points, long watermark) {}
 
-    private final Long2ObjectLinkedOpenHashMap<Entry> unmerged;
-    private final Long2ObjectLinkedOpenHashMap<Entry> merged;
+    // Each list is oldest first and is never modified, and each map is in the order of its lists' last watermarks.
+    private final Long2ObjectLinkedOpenHashMap<List<Entry>> unmerged;
+    private final Long2ObjectLinkedOpenHashMap<List<Entry>> merged;
 
     /** An older allowance table may not reflect spending that has been forgotten, so it grants no allowance. */
     private long minAllowanceIndex;
@@ -33,9 +36,8 @@ public final class UnreflectedSpending {
             return 0;
         }
         long remaining = allowance - getPoints(unmerged, accountKey);
-        Entry mergedEntry = merged.get(accountKey);
-        if (mergedEntry != null && mergedEntry.watermark() > allowanceIndex) {
-            remaining -= mergedEntry.points();
+        for (Entry entry : merged.getOrDefault(accountKey, List.of())) {
+            remaining -= entry.watermark() > allowanceIndex ? entry.points() : 0;
         }
         return Math.max(0, remaining);
     }
@@ -56,62 +58,88 @@ public final class UnreflectedSpending {
 
     /** Takes back a voided redemption that is still unmerged. */
     void removeSpending(long accountKey, long points) {
-        Entry entry = unmerged.get(accountKey);
-        if (entry != null) {
-            unmerged.put(accountKey, new Entry(Math.max(0, entry.points() - points), entry.watermark()));
+        List<Entry> entries = unmerged.get(accountKey);
+        if (entries != null) {
+            Entry entry = entries.getFirst();
+            unmerged.put(accountKey, List.of(new Entry(Math.max(0, entry.points() - points), entry.watermark())));
         }
     }
 
     void markMerged(long position, long ledgerIndex) {
         while (hasUnmergedThrough(position)) {
             long accountKey = unmerged.firstLongKey();
-            addEntry(merged, accountKey, unmerged.removeFirst().points(), ledgerIndex);
+            addEntry(merged, accountKey, unmerged.removeFirst().getFirst().points(), ledgerIndex);
+        }
+    }
+
+    /**
+     * Like {@link #markMerged}, but an account's earlier merges keep their own ledger indexes, so that a table which
+     * reflects them no longer counts them. It forgets those at or before {@code allowanceIndex}.
+     */
+    void markMergedSeparately(long position, long ledgerIndex, long allowanceIndex) {
+        while (hasUnmergedThrough(position)) {
+            long accountKey = unmerged.firstLongKey();
+            List<Entry> entries = new ArrayList<>();
+            for (Entry entry : merged.getOrDefault(accountKey, List.of())) {
+                if (entry.watermark() > allowanceIndex) {
+                    entries.add(entry);
+                } else {
+                    minAllowanceIndex = Math.max(minAllowanceIndex, entry.watermark());
+                }
+            }
+            entries.add(new Entry(unmerged.removeFirst().getFirst().points(), ledgerIndex));
+            merged.putAndMoveToLast(accountKey, List.copyOf(entries));
         }
     }
 
     void forgetReflected(long allowanceIndex) {
         while (hasMergedThrough(allowanceIndex)) {
-            minAllowanceIndex = Math.max(minAllowanceIndex, merged.removeFirst().watermark());
+            minAllowanceIndex =
+                    Math.max(minAllowanceIndex, merged.removeFirst().getLast().watermark());
         }
     }
 
     Supplier<SpendingSnapshot> captureSnapshot() {
-        Long2ObjectLinkedOpenHashMap<Entry> unmergedCopy = unmerged.clone();
-        Long2ObjectLinkedOpenHashMap<Entry> mergedCopy = merged.clone();
+        Long2ObjectLinkedOpenHashMap<List<Entry>> unmergedCopy = unmerged.clone();
+        Long2ObjectLinkedOpenHashMap<List<Entry>> mergedCopy = merged.clone();
         SpendingSnapshot.Builder snapshot = SpendingSnapshot.newBuilder().setMinAllowanceIndex(minAllowanceIndex);
         return () -> snapshot.setUnmerged(encodeEntries(unmergedCopy))
                 .setMerged(encodeEntries(mergedCopy))
                 .build();
     }
 
-    private static long getPoints(Long2ObjectLinkedOpenHashMap<Entry> entries, long accountKey) {
-        Entry entry = entries.get(accountKey);
-        return entry == null ? 0 : entry.points();
+    private static long getPoints(Long2ObjectLinkedOpenHashMap<List<Entry>> entries, long accountKey) {
+        return entries.getOrDefault(accountKey, List.of()).stream()
+                .mapToLong(Entry::points)
+                .sum();
     }
 
-    private static boolean hasEntryThrough(Long2ObjectLinkedOpenHashMap<Entry> entries, long watermark) {
-        return !entries.isEmpty() && entries.get(entries.firstLongKey()).watermark() <= watermark;
+    private static boolean hasEntryThrough(Long2ObjectLinkedOpenHashMap<List<Entry>> entries, long watermark) {
+        return !entries.isEmpty()
+                && entries.get(entries.firstLongKey()).getLast().watermark() <= watermark;
     }
 
     private static void addEntry(
-            Long2ObjectLinkedOpenHashMap<Entry> entries, long accountKey, long points, long watermark) {
+            Long2ObjectLinkedOpenHashMap<List<Entry>> entries, long accountKey, long points, long watermark) {
         entries.putAndMoveToLast(
-                accountKey, new Entry(Math.addExact(getPoints(entries, accountKey), points), watermark));
+                accountKey, List.of(new Entry(Math.addExact(getPoints(entries, accountKey), points), watermark)));
     }
 
-    private static SpendingSnapshot.Entries.Builder encodeEntries(Long2ObjectLinkedOpenHashMap<Entry> entries) {
+    private static SpendingSnapshot.Entries.Builder encodeEntries(Long2ObjectLinkedOpenHashMap<List<Entry>> entries) {
         SpendingSnapshot.Entries.Builder encoded = SpendingSnapshot.Entries.newBuilder();
         entries.long2ObjectEntrySet()
-                .fastForEach(entry -> encoded.addKeys(entry.getLongKey())
-                        .addPoints(entry.getValue().points())
-                        .addWatermarks(entry.getValue().watermark()));
+                .fastForEach(account -> account.getValue()
+                        .forEach(entry -> encoded.addKeys(account.getLongKey())
+                                .addPoints(entry.points())
+                                .addWatermarks(entry.watermark())));
         return encoded;
     }
 
-    private static Long2ObjectLinkedOpenHashMap<Entry> decodeEntries(SpendingSnapshot.Entries encoded) {
-        Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+    private static Long2ObjectLinkedOpenHashMap<List<Entry>> decodeEntries(SpendingSnapshot.Entries encoded) {
+        Long2ObjectLinkedOpenHashMap<List<Entry>> entries = new Long2ObjectLinkedOpenHashMap<>();
         for (int i = 0; i < encoded.getKeysCount(); i++) {
-            entries.put(encoded.getKeys(i), new Entry(encoded.getPoints(i), encoded.getWatermarks(i)));
+            entries.computeIfAbsent(encoded.getKeys(i), _ -> new ArrayList<>(1))
+                    .add(new Entry(encoded.getPoints(i), encoded.getWatermarks(i)));
         }
         return entries;
     }

@@ -3,12 +3,14 @@ package com.valmere.escrow.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
@@ -24,6 +26,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreStateMachineTest {
     private static final long ACCOUNT = Keys.ofAccount("42");
@@ -164,6 +168,88 @@ class StoreStateMachineTest {
     }
 
     @Test
+    void aRedemptionThatTheTableReflectsDoesNotCountAgainWithALaterOne() throws IOException {
+        store.changeMode(Mode.PARTITIONED);
+        redeemPoints(400, 1);
+        recordProgress(20, 0);
+        redeemPoints(100, 20);
+        recordProgress(30, 0);
+
+        ByteString snapshot = writeSnapshot(store.machine.captureSnapshot());
+        store.machine.restoreSnapshot(snapshot.newInput());
+
+        assertThat(getRemainingPoints(19)).isZero();
+        assertThat(getRemainingPoints(20)).isEqualTo(ALLOWANCE - 100);
+        assertThat(getRemainingPoints(30)).isEqualTo(ALLOWANCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRefundOfAMergedOverdraftJoinsTheSlice(boolean isVoid) {
+        store.changeMode(Mode.PARTITIONED);
+        redeemPoints(400, 1);
+        recordProgress(20, 0);
+
+        store.applyOperation(isVoid ? new Operation.VoidSale(new Identity("7", 1)) : createReturn(1, 0, 400));
+
+        assertThat(store.getState().getSlices().getStandby(ACCOUNT)).isEqualTo(400);
+        assertThat(getRemainingPoints(19)).isEqualTo(400);
+    }
+
+    /** A {@code returnStore} of 0 stands for a void. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void reversedPointsLeaveTheSliceAndTheAllowance(int returnStore) {
+        store.applyOperation(new Operation.Sale(List.of(), ACCOUNT, 1_000, 0, null));
+        store.applyDirective(createGrant(ACCOUNT, 300));
+        store.applyDirective(Directive.newBuilder()
+                .setStandbyGrant(KeyQuantities.newBuilder().addKeys(ACCOUNT).addQuantities(750)));
+        store.changeMode(Mode.PARTITIONED);
+
+        store.applyOperation(
+                returnStore == 0 ? new Operation.VoidSale(new Identity("7", 1)) : createReturn(returnStore, 1_000, 0));
+
+        assertThat(store.getState().getSlices().getExclusive(ACCOUNT)).isZero();
+        assertThat(getRemainingPoints(1)).isEqualTo(50);
+    }
+
+    @Test
+    void pointsThatOneCutEarnsAndReversesChangeNeitherTheSliceNorTheAllowance() {
+        store.applyDirective(createGrant(ACCOUNT, 300));
+        store.changeMode(Mode.PARTITIONED);
+        store.applyOperation(new Operation.Sale(List.of(), ACCOUNT, 1_000, 0, null));
+
+        store.applyOperation(new Operation.VoidSale(new Identity("7", 1)));
+
+        assertThat(store.getState().getSlices().getSlice(ACCOUNT)).isEqualTo(300);
+        assertThat(getRemainingPoints(1)).isEqualTo(ALLOWANCE);
+    }
+
+    @Test
+    void aPendingLineWhoseItemArrivedAfterItsParseIsBooked() {
+        store.changeMode(Mode.PARTITIONED);
+        Operation delivery = new Operation.Delivery(
+                List.of(), DeliveryReason.DELIVERY, List.of(new PendingLine("milk", 24, Line.NO_PRICE)), null);
+
+        store.applyAttempt(store.createAttempt(delivery).addUnknownSkus("milk"));
+
+        assertThat(store.getState().getPendingDeliveries().getLines()).isEmpty();
+        assertThat(store.getState().getStockRecords().getStock(0)).isEqualTo(24);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSoldOutMarkerThatPredatesNewStockIsIgnored(boolean isCount) {
+        List<Line> lines = List.of(new Line(0, 24, Line.NO_PRICE));
+        store.applyOperation(isCount ? new Operation.Count(lines) : new Operation.Delivery(lines));
+
+        store.applyDirective(
+                Directive.newBuilder().setSoldOut(KeyList.newBuilder().addKeys(0)));
+
+        assertThat(store.getState().getSession(1).canBorrow(0)).isTrue();
+    }
+
+    @Test
     void validDeliveriesCannotOverflowASlice() {
         store.changeMode(Mode.PARTITIONED);
         Operation largest = new Operation.Delivery(
@@ -210,6 +296,11 @@ class StoreStateMachineTest {
         return store.applyAttempt(store.createAttempt(new Operation.Sale(List.of(), ACCOUNT, 0, points, null))
                 .setAllowance(ALLOWANCE)
                 .setAllowanceIndex(allowanceIndex));
+    }
+
+    private static Operation createReturn(int originalStore, long reversePoints, long restorePoints) {
+        Operation.OriginalSale original = new Operation.OriginalSale(originalStore, new Identity("7", 1));
+        return new Operation.Return(List.of(), ACCOUNT, reversePoints, true, original, restorePoints, null);
     }
 
     private static Outcome getOutcome(Result result) {
