@@ -89,6 +89,23 @@ class RepairCompletionTest extends SalvageFixture {
     }
 
     @Test
+    void undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        Map<String, ?> signup = Map.of("account", "99");
+        client.send(createWrite(1, "/v1/accounts", signup), _ -> {});
+        postOperation(2, "/v1/accounts", signup);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+
+        rebuildStore(logs);
+
+        assertThat(listDiscrepancies())
+                .map(entry -> entry.get("kind").asString())
+                .containsOnlyOnce("duplicate_signup");
+    }
+
+    @Test
     void salvageCompletesAfterAnEarlierSalvageIsPruned() {
         sellItems(1, 1);
         sellItems(1, 1);

@@ -36,7 +36,7 @@ public final class Accounts {
     private final Restores restores;
     private final LedgerClock clock;
     private final Settings settings;
-    /** By key. Kept only since a restore, because no key can be created twice without one. */
+    /** By key. A restore or a salvage can repeat a signup. Below version 3, they were kept only since a restore. */
     private final RecordTable<IntentOrigin> origins;
 
     private final BitSet parkedIndexes = new BitSet();
@@ -152,7 +152,7 @@ public final class Accounts {
             return false;
         }
         addBalance(registerKey(intent.getKey()), Keys.isGiftCard(intent.getKey()) ? intent.getAmount() : 0);
-        if (restores.hasRestore() && Keys.isAccount(intent.getKey())) {
+        if ((restores.hasRestore() || settings.isAtLeast(FormatVersion.V3)) && Keys.isAccount(intent.getKey())) {
             origins.put(
                     Long.toString(intent.getKey()),
                     IntentOrigin.newBuilder().setStore(session.getStore()).build());

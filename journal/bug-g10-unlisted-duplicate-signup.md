@@ -1,0 +1,16 @@
+# G10: a salvage added a second signup of an account, and listed nothing
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A signup got 503 in a cut, and the customer signed up at another store. After a rebuild of the first store from its disks,
+the history had both signups, and `/v1/discrepancies` had no `duplicate_signup`.
+
+**Cause.** A salvage counts an undecided signup as accepted, because its till may hold an acceptance. A shard lists the duplicate if it
+knows which store created the account, but it recorded that only after a restore.
+
+**Fix.** From format version 3 on, a shard records the store of every signup. The history still has both operations. An account that was
+imported, or signed up before version 3 without a restore, has no such record.
+
+**Cost.** One entry in the record file for each signup.
+
+**Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed`.
