@@ -8,13 +8,15 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes the ledger's balances as CSV that a spreadsheet opens without running a formula, rounding an identifier or
- * misreading UTF-8. It streams, so its memory does not depend on the number of rows.
+ * misreading UTF-8. It streams, and holds only the skus whose stock records exceed their on_hand.
  */
 public final class CsvExport {
     private static final char BYTE_ORDER_MARK = '\uFEFF';
@@ -38,7 +40,8 @@ public final class CsvExport {
                         "sku,name,unit,on_hand,debt,sold,held,compensated,imported,adjusted,blocked",
                         output,
                         protectsText);
-            case STOCK -> writeRows(streamStock(hubs), "store,sku,stock,held,exclusive", output, protectsText);
+            case STOCK ->
+                writeRows(streamStock(hubs), "store,sku,stock,held,exclusive,excess_stock", output, protectsText);
             case ACCOUNTS ->
                 writeRows(
                         streamBalances(hubs, "account"),
@@ -72,10 +75,23 @@ public final class CsvExport {
     }
 
     private static Stream<JsonNode> streamStock(HubClient hubs) {
+        Map<String, Long> excessStockBySku = hubs.streamList("/v1/items", "items", QueryParameters.MAX_LIMIT)
+                .filter(item -> computeExcessStock(item) > 0)
+                .collect(Collectors.toMap(item -> item.required("sku").asString(), CsvExport::computeExcessStock));
         return hubs.listStores().stream()
                 .flatMap(store -> hubs.streamList(
                                 "/v1/stores/" + store.store() + "/stock", "stock", QueryParameters.MAX_LIMIT)
-                        .map(row -> ((ObjectNode) row).put("store", store.store())));
+                        .map(row -> ((ObjectNode) row)
+                                .put("store", store.store())
+                                .put(
+                                        "excess_stock",
+                                        excessStockBySku.getOrDefault(
+                                                row.required("sku").asString(), 0L))));
+    }
+
+    /** Returns the sum of the stock records of {@code item}, less its on_hand. */
+    private static long computeExcessStock(JsonNode item) {
+        return -item.required("unlocated").asLong() - item.required("debt").asLong();
     }
 
     private static Stream<JsonNode> streamBalances(HubClient hubs, String kind) {

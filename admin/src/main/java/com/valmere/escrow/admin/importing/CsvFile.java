@@ -5,14 +5,25 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
 import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.CharSequenceReader;
+import org.apache.commons.io.input.SequenceReader;
 
 /**
  * Reads a table as spreadsheets save it: with a byte-order mark, any usual separator, title rows above the header,
@@ -22,23 +33,34 @@ import java.util.Optional;
  * @param charset the encoding of a file without a byte-order mark
  */
 public record CsvFile(String name, InputStream input, Charset charset) {
-    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-    private static final int HEADER_SEARCH_SIZE_BYTES = 64 << 10;
+    /** Replaces undecodable bytes. Unlike U+FFFD, an unpaired surrogate cannot result from valid input. */
+    static final char MALFORMED_INPUT_MARKER = '\uDC80';
+
+    static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final int HEADER_SEARCH_LENGTH = 64 << 10;
+    private static final Pattern LINE = Pattern.compile("[^\\r\\n]+");
     private static final int MAX_ERROR_COUNT = 20;
+
+    private record HeaderMatch(CsvHeader header, int offset) {}
 
     /**
      * Adds each data row to {@code table}, and returns their number. Throws a {@link CommandException} that lists the
      * first rejected rows, if there is any.
      */
     int readRows(ImportTable table) throws IOException {
-        BufferedInputStream buffered = new BufferedInputStream(input);
-        buffered.mark(HEADER_SEARCH_SIZE_BYTES);
-        CsvHeader header = findHeader(buffered.readNBytes(HEADER_SEARCH_SIZE_BYTES), table.listHeaders());
-        buffered.reset();
+        Reader text = decodeInput();
+        char[] buffer = new char[HEADER_SEARCH_LENGTH];
+        String prefix = new String(buffer, 0, IOUtils.read(text, buffer));
+        HeaderMatch match = findHeader(prefix, table.listHeaders());
+        CsvHeader header = match.header;
+        // Titles need not be valid CSV. Their line breaks keep the parser's line numbers right.
+        Reader rows = new SequenceReader(
+                new StringReader("\n".repeat((int) header.lineNumber() - 1) + prefix.substring(match.offset)), text);
 
         List<String> errors = new ArrayList<>();
         int rowCount = 0;
-        try (CsvReader<CsvRecord> reader = openReader(buffered, header.separator())) {
+        try (CsvReader<CsvRecord> reader = openReader(rows, header.separator())) {
+            header.checkTitles(prefix.substring(0, match.offset).lines().toList());
             table.checkHeader(header);
             for (CsvRecord record : reader) {
                 try {
@@ -73,24 +95,49 @@ public record CsvFile(String name, InputStream input, Charset charset) {
         return rowCount;
     }
 
-    /** The header is the first row that has every column of one of {@code headers} under some separator. */
-    private CsvHeader findHeader(byte[] start, List<List<String>> headers) throws IOException {
+    private Reader decodeInput() throws IOException {
+        BOMInputStream stream = BOMInputStream.builder()
+                .setInputStream(input)
+                .setByteOrderMarks(
+                        ByteOrderMark.UTF_8,
+                        ByteOrderMark.UTF_16LE,
+                        ByteOrderMark.UTF_16BE,
+                        ByteOrderMark.UTF_32LE,
+                        ByteOrderMark.UTF_32BE)
+                .get();
+        return new InputStreamReader(
+                stream,
+                (stream.hasBOM() ? Charset.forName(stream.getBOMCharsetName()) : charset)
+                        .newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                        .replaceWith(String.valueOf(MALFORMED_INPUT_MARKER)));
+    }
+
+    /**
+     * The header is the first row that has every column of one of {@code headers} under some separator. Of several such
+     * {@code headers}, the longest applies.
+     */
+    private HeaderMatch findHeader(String prefix, List<List<String>> headers) {
+        List<List<String>> sortedHeaders = headers.stream()
+                .sorted(Comparator.comparingInt(columns -> -columns.size()))
+                .toList();
         CsvHeader closest = null;
-        for (char separator : SEPARATORS) {
-            try (CsvReader<CsvRecord> reader = openReader(new ByteArrayInputStream(start), separator)) {
-                for (CsvRecord record : reader) {
-                    for (List<String> columns : headers) {
-                        CsvHeader candidate = CsvHeader.matchColumns(record, separator, columns);
-                        if (candidate.listMissingColumns().isEmpty()) {
-                            return candidate.requireDistinctColumns(name);
-                        }
-                        if (closest == null || candidate.isCloserThan(closest)) {
-                            closest = candidate;
-                        }
+        long lineNumber = 1;
+        int previousOffset = 0;
+        for (Matcher line = LINE.matcher(prefix); line.find(); previousOffset = line.start()) {
+            lineNumber += prefix.substring(previousOffset, line.start()).lines().count();
+            for (char separator : SEPARATORS) {
+                List<String> fields = parseFirstRecord(new CharSequenceReader(prefix, line.start()), separator);
+                for (List<String> columns : sortedHeaders) {
+                    CsvHeader candidate = CsvHeader.matchColumns(lineNumber, fields, separator, columns);
+                    if (candidate.listMissingColumns().isEmpty()) {
+                        return new HeaderMatch(candidate.requireDistinctColumns(name), line.start());
+                    }
+                    if (closest == null || candidate.isCloserThan(closest)) {
+                        closest = candidate;
                     }
                 }
-            } catch (CsvParseException _) {
-                // Under another separator than the file's, quoted fields are malformed.
             }
         }
         throw new CommandException(name + " has no header with the columns " + String.join(",", headers.getFirst())
@@ -101,14 +148,22 @@ public record CsvFile(String name, InputStream input, Charset charset) {
                 + ". Save the table as CSV, with that header above its rows.");
     }
 
-    private CsvReader<CsvRecord> openReader(InputStream stream, char separator) {
+    /** Returns no fields for a malformed record, such as a title, or quoted fields under another separator. */
+    static List<String> parseFirstRecord(Reader text, char separator) {
+        try (Stream<CsvRecord> records = openReader(text, separator).stream()) {
+            return records.findFirst().map(CsvRecord::getFields).orElse(List.of());
+        } catch (CsvParseException _) {
+            return List.of();
+        }
+    }
+
+    private static CsvReader<CsvRecord> openReader(Reader text, char separator) {
         return CsvReader.builder()
                 .fieldSeparator(separator)
-                .detectBomHeader(true)
                 .trimWhitespacesAroundQuotes(true)
                 .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .ofCsvRecord(stream, charset);
+                .ofCsvRecord(text);
     }
 }

@@ -3,9 +3,10 @@ package com.valmere.escrow.admin.importing;
 import com.valmere.escrow.admin.CommandException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
+import java.io.StringReader;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -23,18 +24,39 @@ record CsvHeader(
         int[] fieldIndexes,
         int[] extraFieldIndexes) {
     private static final Pattern NUMERIC_FIELD = Pattern.compile("[\\s\"]*\\d[\\d.,\\s\"]*");
+    private static final Pattern NUMBER =
+            Pattern.compile("(?U)[\\s\"'=+\\-−]*[.,]?\\d[\\d.,\\s\"'’]*([eE][+-]?\\d+\"?)?");
+    private static final Pattern ANY_TEXT = Pattern.compile(".*", Pattern.DOTALL);
 
-    static CsvHeader matchColumns(CsvRecord record, char separator, List<String> columns) {
-        List<String> fieldNames =
-                record.getFields().stream().map(CsvHeader::normalizeName).toList();
+    /** What tells a data row from other text, by column. The default is {@link #NUMBER}. */
+    private static final Map<String, Pattern> VALUE_PATTERNS = Map.of(
+            "sku",
+            Pattern.compile("\\s*\\S.*", Pattern.DOTALL),
+            "name",
+            ANY_TEXT,
+            "unit",
+            Pattern.compile("(?iU)\\W*(each|gram)\\W*"),
+            "home_store",
+            ANY_TEXT,
+            "is_parked",
+            ANY_TEXT,
+            "excess_stock",
+            ANY_TEXT);
+
+    private static final List<String> QUANTITY_COLUMNS =
+            List.of("stock", "on_hand", "points", "balance", "units_per_day");
+    private static final Pattern DIGITS = Pattern.compile("\\s*\\+?\\d+\\s*");
+    private static final Pattern THOUSANDS_GROUP = Pattern.compile("\\d{3}(\\.\\d+)?\\s*");
+
+    static CsvHeader matchColumns(long lineNumber, List<String> fields, char separator, List<String> columns) {
+        List<String> fieldNames = fields.stream().map(CsvHeader::normalizeName).toList();
         int[] fieldIndexes = columns.stream()
                 .mapToInt(column -> fieldNames.indexOf(normalizeName(column)))
                 .toArray();
         int[] extraFieldIndexes = IntStream.range(0, fieldNames.size())
                 .filter(index -> !IntList.of(fieldIndexes).contains(index))
                 .toArray();
-        return new CsvHeader(
-                record.getStartingLineNumber(), separator, fieldNames, columns, fieldIndexes, extraFieldIndexes);
+        return new CsvHeader(lineNumber, separator, fieldNames, columns, fieldIndexes, extraFieldIndexes);
     }
 
     List<String> listMissingColumns() {
@@ -59,7 +81,22 @@ record CsvHeader(
         return fieldIndexes[columns.indexOf(column)];
     }
 
-    /** Returns false for a title, a blank row, and the header, which concatenated exports repeat. */
+    /** Rejects a data row among the {@code lines} above the header, which would otherwise be skipped as a title. */
+    void checkTitles(List<String> lines) {
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index);
+            if (CsvFile.SEPARATORS.stream().anyMatch(delimiter -> hasRowValues(splitTitle(line, delimiter)))) {
+                throw new InvalidRowException(
+                        index + 1,
+                        "1",
+                        line,
+                        "is a data row above the header, which is on line " + lineNumber
+                                + ". Move the header to the top, or remove this line if it is a title.");
+            }
+        }
+    }
+
+    /** Returns false for a blank row, and for the header, which concatenated exports repeat. */
     boolean isDataRow(CsvRecord record) {
         checkQuotedLineBreaks(record);
         if (record.getStartingLineNumber() <= lineNumber || findValue(record, 0) < 0 || isRepeatedHeader(record)) {
@@ -74,7 +111,38 @@ record CsvHeader(
                     "the header has only " + fieldNames.size() + " columns. Put a value that contains '" + separator
                             + "' in quotation marks.");
         }
+        if (separator == ',') {
+            checkSplitNumbers(record);
+        }
         return true;
+    }
+
+    /**
+     * An unquoted 1,200 is two fields. If the row's last cells are empty, that shows only as more fields than the header
+     * has, or as digits in an unnamed column.
+     */
+    private void checkSplitNumbers(CsvRecord record) {
+        for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
+            int nextIndex = fieldIndexes[columnIndex] + 1;
+            if (nextIndex >= Math.min(record.getFieldCount(), fieldNames.size())
+                    || (record.getFieldCount() <= fieldNames.size()
+                            && !fieldNames.get(nextIndex).isEmpty())) {
+                continue;
+            }
+            String column = columns.get(columnIndex);
+            String value = record.getField(nextIndex - 1);
+            Pattern continuation = column.equals("units_per_day") ? NUMERIC_FIELD : THOUSANDS_GROUP;
+            if (QUANTITY_COLUMNS.contains(column)
+                    && DIGITS.matcher(value).matches()
+                    && continuation.matcher(record.getField(nextIndex)).matches()) {
+                throw new InvalidRowException(
+                        record.getStartingLineNumber(),
+                        column,
+                        value + separator + record.getField(nextIndex),
+                        "may be one number or two fields, because the row has more fields than the header names. Write"
+                                + " the number without commas, or name every column in the header.");
+            }
+        }
     }
 
     /**
@@ -84,7 +152,9 @@ record CsvHeader(
     private void checkQuotedLineBreaks(CsvRecord record) {
         for (int index = 0; index < record.getFieldCount(); index++) {
             String value = record.getField(index);
-            if ((value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0) && countRowLikeLines(record) > 1) {
+            if ((value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0)
+                    && value.indexOf(separator) >= 0
+                    && countRowLikeLines(record) > 1) {
                 throw new InvalidRowException(
                         record.getStartingLineNumber(),
                         String.valueOf(index + 1),
@@ -97,15 +167,29 @@ record CsvHeader(
 
     private long countRowLikeLines(CsvRecord record) {
         String delimiter = String.valueOf(separator);
-        int lastFieldIndex = Arrays.stream(fieldIndexes).max().orElseThrow();
         long headerCount = record.getStartingLineNumber() == lineNumber ? 1 : 0;
         return headerCount
                 + String.join(delimiter, record.getFields())
                         .lines()
                         .map(line -> List.of(line.split(Pattern.quote(delimiter), -1)))
-                        .filter(fields -> fields.size() > lastFieldIndex
-                                && fields.stream().anyMatch(NUMERIC_FIELD.asMatchPredicate()))
+                        .filter(fields -> hasRowValues(fields)
+                                || (fields.size() == fieldNames.size()
+                                        && fields.stream().anyMatch(NUMERIC_FIELD.asMatchPredicate())))
                         .count();
+    }
+
+    private boolean hasRowValues(List<String> fields) {
+        return columns.stream().allMatch(column -> {
+            int index = getFieldIndex(column);
+            return VALUE_PATTERNS
+                    .getOrDefault(column, NUMBER)
+                    .matcher(index < fields.size() ? fields.get(index) : "")
+                    .matches();
+        });
+    }
+
+    private static List<String> splitTitle(String line, char delimiter) {
+        return CsvFile.parseFirstRecord(new StringReader(line), delimiter);
     }
 
     private boolean isRepeatedHeader(CsvRecord record) {
@@ -116,7 +200,9 @@ record CsvHeader(
         String lastValue = record.getField(fieldIndexes[fieldIndexes.length - 1]);
         return !lastValue.isEmpty()
                 && !Character.isDigit(lastValue.charAt(0))
-                && matchColumns(record, separator, columns).fieldNames.equals(fieldNames);
+                && matchColumns(lineNumber, record.getFields(), separator, columns)
+                        .fieldNames
+                        .equals(fieldNames);
     }
 
     /** Returns the first field from {@code startIndex} that is not blank, or -1. */

@@ -12,7 +12,6 @@ import java.util.regex.Pattern;
 /** Reads typed values from one data row. Where a value has two readings, it is rejected and never guessed. */
 record CsvRow(CsvHeader header, CsvRecord record) {
     private static final int MAX_PLAIN_DIGIT_COUNT = 18;
-    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
     /** One comma or period before three digits separates thousands in one locale, and decimals in another. */
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
@@ -42,7 +41,8 @@ record CsvRow(CsvHeader header, CsvRecord record) {
     /** Returns the value without surrounding spaces, or "" if the row is too short. */
     String getText(String column) {
         String text = stripSpaces(getField(column));
-        if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        if (text.indexOf(CsvFile.MALFORMED_INPUT_MARKER) >= 0
+                && text.codePoints().anyMatch(codePoint -> codePoint == CsvFile.MALFORMED_INPUT_MARKER)) {
             throw createError(
                     column,
                     "has bytes that are not in the file's encoding. Save the file as UTF-8, or name its encoding,"

@@ -123,6 +123,12 @@ final class ProductTable implements ImportTable {
         if (name.length() > Limits.MAX_TEXT_LENGTH) {
             throw row.createError("name", "must have at most " + Limits.MAX_TEXT_LENGTH + " characters.");
         }
+        if (name.chars().anyMatch(Character::isISOControl)) {
+            throw row.createError(
+                    "name",
+                    "has a control character from U+0080 to U+009F, which results from reading windows-1252 as"
+                            + " ISO-8859-1. Correct the name, or import the original file with --encoding windows-1252.");
+        }
         return name;
     }
 

@@ -85,8 +85,7 @@ final class StoreItemTable implements ImportTable {
     }
 
     static StoreItemTable ofStock(ChainKeys chainKeys) throws IOException {
-        return new StoreItemTable(
-                chainKeys, false, "stock", row -> row.getInteger("stock", 0, Limits.MAX_QUANTITY), Stock::new);
+        return new StoreItemTable(chainKeys, false, "stock", StoreItemTable::readStock, Stock::new);
     }
 
     /** The hubs skip the demand for an unknown store or item. */
@@ -99,9 +98,11 @@ final class StoreItemTable implements ImportTable {
                 (store, sku, value) -> new Demand(store, sku, Double.longBitsToDouble(value)));
     }
 
+    /** The second header is that of {@code export stock}. */
     @Override
     public List<List<String>> listHeaders() {
-        return List.of(List.of("store", "sku", valueColumnName));
+        return List.of(
+                List.of("store", "sku", valueColumnName), List.of("store", "sku", "excess_stock", valueColumnName));
     }
 
     @Override
@@ -153,6 +154,22 @@ final class StoreItemTable implements ImportTable {
     @Override
     public void close() throws IOException {
         entries.close();
+    }
+
+    /** An import raises the balance to the sum of the records, which would undo a negative adjustment. */
+    private static long readStock(CsvRow row) {
+        long stock = row.getInteger("stock", 0, Limits.MAX_QUANTITY);
+        if (stock > 0
+                && row.hasColumn("excess_stock")
+                && !row.getText("excess_stock").isEmpty()
+                && row.getInteger("excess_stock", 0, Long.MAX_VALUE) > 0) {
+            throw row.createError(
+                    "excess_stock",
+                    "is the quantity by which the item's stock records exceed its on_hand, and an import would add it."
+                            + " Count the item and export again, or lower its stock rows by that total and clear this"
+                            + " column.");
+        }
+        return stock;
     }
 
     private Item readItem(CsvRow row) {

@@ -49,6 +49,8 @@ class CsvImportTest {
                 "stock\tnote\tunit\tname\t Sku \n1 200\t\teach\tCafé, ground\t 012345678905\u00A0\n0.0\tx\tgram\tGouda\tB-2\t\t\n",
                 CLEAN_FILE.replace("\n0123", "\n'0123"),
                 CLEAN_FILE + CLEAN_FILE,
+                "\"Spring\" price list\n" + CLEAN_FILE,
+                "\"Spring price list\r\nStore,Valmere,Week,12\r\n" + CLEAN_FILE,
                 CLEAN_FILE + "00012345678905,\"Café, ground\",each,1200\n");
     }
 
@@ -78,6 +80,8 @@ class CsvImportTest {
                     "101,446",Pen,each,5       | column sku, value "101,446": was formatted as a number
                     0 42100 00526 4,Pen,each,5 | is the barcode 042100005264
                     12345678905,Pen,each,5     | column sku, value "12345678905": is also on line 2
+                    "#N/A",Pen,each,5          | column sku, value "#N/A": is a spreadsheet's error value
+                    C,Kellogg\u0092s,each,5    | has a control character from U+0080 to U+009F
                     ,Pen,each,5                | column sku, value "": is empty
                     B-2,Gouda,gram,1           | column sku, value "B-2": is also on line 3
                     12345678905000000000000000000000000000000000000000000000000000000,Pen,each,1 | at most 64 characters
@@ -127,6 +131,63 @@ class CsvImportTest {
     void readsAWrappedCellWithSeparators() throws IOException {
         assertThat(readRows(Subject.PRODUCTS, HEADER + "A,\"Nuts, salted, 200 g\nalmond, cashew, pecan\",each,1\n"))
                 .hasSize(1);
+    }
+
+    @Test
+    void readsAWrappedCellOfAnExtraColumn() throws IOException {
+        assertThat(
+                        readRows(
+                                Subject.PRODUCTS,
+                                "sku,name,unit,stock,\"long\ntext\",brand,price,vat\nA,Muesli,each,5,\"Crunchy, sweet\nNo salt\",Acme,2.99,7\n"))
+                .hasSize(1);
+        assertThat(readRows(
+                        Subject.ACCOUNTS, "account,points,home_store,address,floor,zip\n1,50,1,\"Flat\n12\",3,10115\n"))
+                .hasSize(1);
+    }
+
+    @Test
+    void rejectsADataRowAboveTheHeader() {
+        Map.of(
+                        Subject.PRODUCTS, "Title\n4006381333931,\"Pen, red\",each,5\n" + HEADER + "veg,Leek,gram,9\n",
+                        Subject.STOCK, "\r\n1;A;12\r\nstore,sku,stock\r\n",
+                        Subject.ACCOUNTS, "\n7,10,\naccount,points,home_store\n")
+                .forEach((subject, content) -> assertThatThrownBy(() -> readRows(subject, content))
+                        .hasMessageContainingAll("line 2, ", "above the header, which is on line 3"));
+    }
+
+    @Test
+    void rejectsConcatenatedFilesWithDifferentSeparators() {
+        assertThatThrownBy(() -> readRows(
+                        Subject.ACCOUNTS, "account;points;home_store\n1;5;1\naccount,points,home_store\n2,5,1\n"))
+                .hasMessageContaining("line 3, ");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            STOCK    | store,sku,stock,shelf,note     | 1,A,1,200,000,,
+            STOCK    | store,sku,stock,,              | 1,A,1,200,000
+            ACCOUNTS | account,home_store,points,note | 7,1,1,200,
+            DEMAND   | store,sku,units_per_day,note   | 1,A,2,5,
+            """)
+    void rejectsAnUnquotedNumberWithACommaBeforeEmptyCells(Subject subject, String header, String row) {
+        assertThatThrownBy(() -> readRows(subject, header + "\n" + row))
+                .hasMessageContainingAll("line 2, ", "may be one number or two fields");
+    }
+
+    @Test
+    void readsANumericExtraColumnAndATrailingSeparator() throws IOException {
+        assertThat(readRows(Subject.STOCK, "store,sku,stock,shelf\n1,A,1,200\n1,B,1,front,\n"))
+                .hasSize(2)
+                .allMatch(row -> row.endsWith("\"stock\":1}"));
+    }
+
+    @Test
+    void rejectsExportedStockRecordsThatExceedOnHand() throws IOException {
+        String content = "store,sku,stock,held,exclusive,excess_stock\n1,A,49,45,45,";
+
+        assertThatThrownBy(() -> readRows(Subject.STOCK, content + "4\n"))
+                .hasMessageContaining("line 2, column excess_stock");
+        assertThat(readRows(Subject.STOCK, content + "0\n")).hasSize(1);
     }
 
     @Test
@@ -191,7 +252,10 @@ class CsvImportTest {
                 " milk",
                 "milk ",
                 "milk '",
-                "12\""
+                "12\"",
+                "#N/A",
+                "Caf\uFFFD",
+                "\uD83D\uDC80"
             })
     void importsExportedTextUnchanged(String text) throws IOException {
         String cell = '"' + SpreadsheetText.protectText(text).replace("\"", "\"\"") + '"';

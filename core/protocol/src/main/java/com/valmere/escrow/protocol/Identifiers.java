@@ -23,6 +23,9 @@ public final class Identifiers {
             new Defect(
                     "[1-9]\\d{0,2}([.,'’\\p{Z}]\\d{3}){1,6}([.,]0+)?",
                     "was formatted as a number, with thousands separators"),
+            new Defect(
+                    "#[\\p{L}¡¿][\\p{L}/0_ .]*[!?]|#N/[ABD]|#N[AV]|#{3,}|Err:\\d{3}", "is a spreadsheet's error value"),
+            new Defect(".*\\uFFFD.*", "contains U+FFFD, so a conversion of its encoding has lost a character"),
             new Defect("'\\d+|=\".*\"", "has a spreadsheet's text marker"),
             new Defect(
                     "\\][A-Za-z]\\d.+|\\(01\\)\\d{14}.*",

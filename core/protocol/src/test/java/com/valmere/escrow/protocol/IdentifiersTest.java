@@ -42,6 +42,14 @@ class IdentifiersTest {
             ]E04006381333931  | symbology
             0 42100 00526 4   | 042100005264
             978-3-16-148410-0 | 9783161484100
+            `#N/A`            | error value
+            `#REF!`           | error value
+            `#DIV/0!`         | error value
+            `#NAME?`          | error value
+            `#BEZUG!`         | error value
+            `########`        | error value
+            Err:502           | error value
+            BR\uFFFDT         | U+FFFD
             １２３             | ASCII
             """)
     void namesTheDefectOfAnAlteredIdentifier(String identifier, String expectedText) {
@@ -49,7 +57,7 @@ class IdentifiersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"101446", "007", "1E5", "12.5", "702.611.45", "B-2", "12-34-56", "whole milk"})
+    @ValueSource(strings = {"101446", "007", "1E5", "12.5", "702.611.45", "B-2", "12-34-56", "whole milk", "#10", "#A"})
     void acceptsAnOrdinaryIdentifier(String identifier) {
         assertThat(Identifiers.findDefect(identifier)).isEmpty();
     }
