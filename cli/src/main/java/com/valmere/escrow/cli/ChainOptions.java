@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -58,8 +59,9 @@ final class ChainOptions {
     @Option(
             names = "--supplier-credential-file",
             paramLabel = "FILE",
-            description = "A file on each hub host with one line: a bearer token, an Authorization value, or"
-                    + " 'Header-Name: value'. It is read for each request to --supplier-url.")
+            description =
+                    "A file on each hub host with one line: a bearer token, an Authorization value, or"
+                            + " 'Header-Name: value'. It is read for each request to --supplier-url. Give it again with the URL of another server.")
     private @Nullable Path supplierCredentialFile;
 
     @Option(names = "--webhook-credential-file", paramLabel = "FILE", description = "The same for --webhook-url.")
@@ -82,23 +84,38 @@ final class ChainOptions {
 
     /** Returns {@code settings} with the receivers that were given as options. */
     ChainSettings applyReceivers(ChainSettings settings) {
+        long inheritedWindowMs = Stream.of(settings.supplier(), settings.webhook())
+                .filter(Objects::nonNull)
+                .mapToLong(Receiver::deduplicationWindowMs)
+                .reduce(defaultDeduplicationWindowMs, Math::min);
+        Receiver supplier =
+                updateReceiver("supplier", settings.supplier(), supplierUrl, supplierCredentialFile, inheritedWindowMs);
+        Receiver webhook =
+                updateReceiver("webhook", settings.webhook(), webhookUrl, webhookCredentialFile, inheritedWindowMs);
+        // Only a receiver stores the window, so a URL that is added later would get the default.
+        if (supplier == null && webhook == null && deduplicationHours != null && defaultDeduplicationWindowMs > 0) {
+            throw new InvalidArgumentException("--deduplication-hours needs --supplier-url or --webhook-url.");
+        }
         return new ChainSettings(
-                settings.shardCount(),
-                settings.initialStoreCount(),
-                settings.timeouts(),
-                updateReceiver("supplier", settings.supplier(), supplierUrl, supplierCredentialFile),
-                updateReceiver("webhook", settings.webhook(), webhookUrl, webhookCredentialFile));
+                settings.shardCount(), settings.initialStoreCount(), settings.timeouts(), supplier, webhook);
     }
 
-    /**
-     * Keeps the settings that no option replaces. A new URL inherits neither the deduplication window nor the
-     * credential.
-     */
+    /** Keeps the settings that no option replaces, except that a URL of another server does not get the credential. */
     private @Nullable Receiver updateReceiver(
-            String name, @Nullable Receiver current, @Nullable URI url, @Nullable Path credentialFile) {
-        Receiver receiver = url == null || (current != null && current.url().equals(url))
-                ? current
-                : new Receiver(url, defaultDeduplicationWindowMs);
+            String name,
+            @Nullable Receiver current,
+            @Nullable URI url,
+            @Nullable Path credentialFile,
+            long inheritedWindowMs) {
+        Receiver receiver = current;
+        if (url != null) {
+            receiver = current == null
+                    ? new Receiver(url, inheritedWindowMs)
+                    : new Receiver(
+                            url,
+                            current.deduplicationWindowMs(),
+                            url.resolve("/").equals(current.url().resolve("/")) ? current.credentialFile() : null);
+        }
         if (receiver == null) {
             if (credentialFile != null) {
                 throw new InvalidArgumentException("--" + name + "-credential-file needs --" + name + "-url.");
