@@ -9,6 +9,8 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import java.net.URLDecoder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -220,9 +222,16 @@ public final class Router implements Routes {
         }
     }
 
+    /** {@code value} has one character for each byte of the request line. Those bytes, escaped or not, must be UTF-8. */
     private static String decode(String name, String value) {
         try {
-            return URLDecoder.decode(value, StandardCharsets.UTF_8);
+            CharBuffer bytes = CharBuffer.wrap(URLDecoder.decode(value, StandardCharsets.ISO_8859_1));
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(StandardCharsets.ISO_8859_1.newEncoder().encode(bytes))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw Problem.ofInvalidField(name, "must be percent-encoded UTF-8");
         } catch (IllegalArgumentException e) {
             throw Problem.ofInvalidField(name, "has a malformed percent escape");
         }

@@ -17,6 +17,7 @@ import com.valmere.escrow.transport.security.CertifiedKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,19 @@ class HttpServerTest {
 
         assertThat(client.readResponse().status()).isEqualTo(expectedStatus);
         assertThat(client.send(formatPost("next")).readResponse().body()).isEqualTo("next");
+    }
+
+    /** The client sends one byte for each character. */
+    @ParameterizedTest
+    @CsvSource({"caf%C3%A9, 200, café", "cafÃ©, 200, café", "BR%D6T, 400, UTF-8", "BRÖT, 400, UTF-8"})
+    void decodesAPathAsStrictUtf8(String segment, int expectedStatus, String expectedText) throws Exception {
+        startServer(LIMITS, false);
+
+        RawHttpClient.Response response =
+                connect().send("GET /echo/" + segment + " HTTP/1.1\n\n").readResponse();
+
+        assertThat(response.status()).isEqualTo(expectedStatus);
+        assertThat(response.body()).contains(expectedText);
     }
 
     static Stream<Arguments> listInvalidRequests() {
@@ -378,6 +392,15 @@ class HttpServerTest {
             deferredResponses.add(new CompletableFuture<>());
             return deferredResponses.getLast();
         });
+        router.add(
+                "GET",
+                "/echo/{text}",
+                Access.PUBLIC,
+                request -> CompletableFuture.completedFuture(new HttpResponse(
+                        200,
+                        "text/plain",
+                        request.getPathParameter("text").getBytes(StandardCharsets.UTF_8),
+                        Map.of())));
         router.add("GET", "/large", Access.PUBLIC, _ -> {
             largeResponseCount.incrementAndGet();
             return CompletableFuture.completedFuture(new HttpResponse(200, "text/plain", LARGE_BODY, Map.of()));
