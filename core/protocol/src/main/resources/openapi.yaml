@@ -211,10 +211,7 @@ paths:
             issue lacks `code`, `amount`, `reference` and `business_date`: repeat the write to get them.
           content:
             application/json:
-              schema:
-                anyOf:
-                  - $ref: '#/components/schemas/Receipt'
-                  - $ref: '#/components/schemas/Refusal'
+              schema: {$ref: '#/components/schemas/Outcome'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tills/{till}:
     get:
@@ -272,9 +269,9 @@ paths:
               schema:
                 type: object
                 required: [node, is_leader]
-                oneOf:
-                  - required: [store, mode, position]
-                  - required: [hub, shard, shard_count, leader, is_ready, ledger_index]
+                if: {required: [store]}
+                then: {required: [mode, position]}
+                else: {required: [hub, shard, shard_count, leader, is_ready, ledger_index]}
                 properties:
                   store: {$ref: '#/components/schemas/Store'}
                   node: {type: string}
@@ -546,10 +543,7 @@ paths:
           description: The item.
           content:
             application/json:
-              schema:
-                anyOf:
-                  - $ref: '#/components/schemas/StoreItem'
-                  - $ref: '#/components/schemas/Item'
+              schema: {$ref: '#/components/schemas/StoreOrHubItem'}
         default: {$ref: '#/components/responses/Problem'}
     put:
       tags: [hub]
@@ -598,10 +592,7 @@ paths:
           description: The account.
           content:
             application/json:
-              schema:
-                anyOf:
-                  - $ref: '#/components/schemas/StoreBalance'
-                  - $ref: '#/components/schemas/Account'
+              schema: {$ref: '#/components/schemas/StoreOrHubAccount'}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/items/{sku}/slices:
@@ -950,6 +941,10 @@ paths:
         '409':
           $ref: '#/components/responses/Problem'
           description: The action is neither failed nor in doubt.
+        '428':
+          $ref: '#/components/responses/Problem'
+          description: >-
+            `if_match_required`: the action is in doubt again after a retry, or is resolved. Send its `ETag` as `If-Match`.
         default: {$ref: '#/components/responses/Problem'}
   /v1/external-actions/{id}/resolve:
     post:
@@ -2067,12 +2062,105 @@ components:
                   sequence: {type: integer, format: int64}
               fingerprint: {type: integer, format: int64}
               wall_time_ms: {type: integer, format: int64}
-    RecordedOperation:
-      allOf: [$ref: '#/components/schemas/Receipt']
-      description: A receipt with the fields of its request.
+    RequestFields:
+      type: object
+      description: The fields of the request of any operation. Points of 0 are absent.
       properties:
         lines: {$ref: '#/components/schemas/StockLines'}
-        voided_sale: {type: object, description: 'For a void of a recorded sale, the fields of that sale.'}
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        earn_points: {$ref: '#/components/schemas/Points'}
+        redeem_points: {$ref: '#/components/schemas/Points'}
+        reverse_points: {$ref: '#/components/schemas/Points'}
+        restore_points: {$ref: '#/components/schemas/Points'}
+        gift_card: {$ref: '#/components/schemas/GiftCardAmount'}
+        goods_in_hand: {type: boolean}
+        restock: {type: boolean}
+        reason: {type: string}
+        supplier: {type: string}
+        amount: {$ref: '#/components/schemas/Quantity'}
+        original:
+          title: OriginalOperation
+          type: object
+          required: [till, sequence]
+          properties:
+            store: {$ref: '#/components/schemas/Store'}
+            till: {$ref: '#/components/schemas/Till'}
+            sequence: {$ref: '#/components/schemas/Count'}
+    RecordedOperation:
+      allOf: [$ref: '#/components/schemas/Receipt', $ref: '#/components/schemas/RequestFields']
+      description: A receipt with the fields of its request.
+      properties:
+        voided_sale:
+          $ref: '#/components/schemas/RequestFields'
+          description: For a void of a recorded sale, the fields of that sale.
+    # A generated client reads an anyOf as its first schema, and drops the other fields. So a response with several forms
+    # lists the fields of all of them, and validates with `if`.
+    Outcome:
+      type: object
+      description: A `Refusal` if it has `status`, and otherwise a `Receipt`.
+      if: {required: [status]}
+      then: {$ref: '#/components/schemas/Refusal'}
+      else: {$ref: '#/components/schemas/Receipt'}
+      properties:
+        type: {type: string}
+        mode: {$ref: '#/components/schemas/Mode'}
+        store: {$ref: '#/components/schemas/Store'}
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+        reference: {type: string}
+        business_date: {type: string}
+        position: {$ref: '#/components/schemas/Count'}
+        recorded_at: {type: string, format: date-time}
+        found_lines: {$ref: '#/components/schemas/StockLines'}
+        pending_lines: {$ref: '#/components/schemas/StockLines'}
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string}
+        detail: {type: string}
+        field: {type: string}
+        cause: {$ref: '#/components/schemas/ShortageCause'}
+        short_lines: {$ref: '#/components/schemas/ShortLines'}
+    StoreOrHubItem:
+      type: object
+      description: A `StoreItem` at a store, and an `Item` at a hub.
+      if: {required: [slice]}
+      then: {$ref: '#/components/schemas/StoreItem'}
+      else: {$ref: '#/components/schemas/Item'}
+      required: [sku]
+      properties:
+        sku: {$ref: '#/components/schemas/Sku'}
+        slice: {$ref: '#/components/schemas/Count'}
+        slice_if_cut: {$ref: '#/components/schemas/Count'}
+        stock: {type: [integer, 'null'], format: int64}
+        mode: {$ref: '#/components/schemas/Mode'}
+        name: {type: string}
+        unit: {$ref: '#/components/schemas/Unit'}
+        on_hand: {$ref: '#/components/schemas/Count'}
+        debt: {$ref: '#/components/schemas/Count'}
+        sold: {type: integer, format: int64}
+        held: {$ref: '#/components/schemas/Count'}
+        pool: {type: integer, format: int64}
+        exclusive: {type: integer, format: int64}
+        exclusive_pool: {type: integer, format: int64}
+        unlocated: {type: integer, format: int64}
+        compensated: {$ref: '#/components/schemas/Count'}
+        oversell_limit: {$ref: '#/components/schemas/Count'}
+        blocked: {type: boolean}
+        imported: {$ref: '#/components/schemas/Count'}
+        adjusted: {type: integer, format: int64}
+    StoreOrHubAccount:
+      type: object
+      description: A `StoreBalance` at a store, and an `Account` at a hub.
+      if: {required: [slice]}
+      then: {$ref: '#/components/schemas/StoreBalance'}
+      else: {$ref: '#/components/schemas/Account'}
+      properties:
+        account: {$ref: '#/components/schemas/AccountNumber'}
+        balance: {type: [integer, 'null'], format: int64}
+        slice: {$ref: '#/components/schemas/Count'}
+        mode: {$ref: '#/components/schemas/Mode'}
+        debt: {$ref: '#/components/schemas/Count'}
+        held: {$ref: '#/components/schemas/Count'}
     Problem:
       type: object
       description: An RFC 9457 problem document.
@@ -2101,16 +2189,18 @@ components:
             - voided
         mode: {$ref: '#/components/schemas/Mode'}
         cause: {$ref: '#/components/schemas/ShortageCause'}
-        short_lines:
-          type: array
-          items:
-            type: object
-            required: [sku, requested, available]
-            properties:
-              sku: {$ref: '#/components/schemas/Sku'}
-              requested: {$ref: '#/components/schemas/Count'}
-              available: {$ref: '#/components/schemas/Count', description: What the store could obtain.}
-              cause: {$ref: '#/components/schemas/ShortageCause'}
+        short_lines: {$ref: '#/components/schemas/ShortLines'}
+    ShortLines:
+      type: array
+      items:
+        title: RefusalShortLine
+        type: object
+        required: [sku, requested, available]
+        properties:
+          sku: {$ref: '#/components/schemas/Sku'}
+          requested: {$ref: '#/components/schemas/Count'}
+          available: {$ref: '#/components/schemas/Count', description: What the store could obtain.}
+          cause: {$ref: '#/components/schemas/ShortageCause'}
     StoreItem:
       type: object
       required: [sku, slice, slice_if_cut, stock, mode]
@@ -2229,34 +2319,49 @@ components:
         id: {type: string, description: Unique and the same at every hub.}
         type: {type: string, enum: [operation, import, adjustment, compensation, pruned_history]}
         recorded_at: {type: string, format: date-time}
-        data:
-          anyOf:
-            - $ref: '#/components/schemas/Compensation'
-            - $ref: '#/components/schemas/RecordedOperation'
-            - type: object
-              title: pruned_history
-              required: [store, after_position, last_position]
-              properties:
-                store: {$ref: '#/components/schemas/Store'}
-                after_position: {$ref: '#/components/schemas/Count'}
-                last_position: {$ref: '#/components/schemas/Count'}
-            - type: object
-              title: import_summary
-              required: [subject, row_count, total_quantity]
-              properties:
-                subject: {type: string}
-                row_count: {$ref: '#/components/schemas/Count'}
-                total_quantity: {type: integer, format: int64}
-            - type: object
-              title: adjustment
-              description: With `store`, the effect of that store's `count` or `found_cancelled`, which is the reason.
-              required: [sku, quantity, reason, idempotency_key]
-              properties:
-                sku: {$ref: '#/components/schemas/Sku'}
-                quantity: {type: integer, format: int64}
-                reason: {type: string}
-                idempotency_key: {type: string}
-                store: {$ref: '#/components/schemas/Store'}
+        data: {$ref: '#/components/schemas/FeedData'}
+    FeedData:
+      allOf: [$ref: '#/components/schemas/RequestFields']
+      description: |
+        The entry's `type` says which fields it has. An `operation` is a `RecordedOperation`, and a `compensation` a
+        `Compensation`. An `adjustment` with `store` is the effect of that store's `count` or `found_cancelled`, which is
+        its `reason`.
+      if: {required: [position]}
+      then: {$ref: '#/components/schemas/RecordedOperation'}
+      else:
+        if: {required: [kind]}
+        then: {$ref: '#/components/schemas/Compensation'}
+      dependentRequired:
+        after_position: [store, last_position]
+        subject: [row_count, total_quantity]
+        idempotency_key: [sku, quantity, reason]
+      properties:
+        store: {$ref: '#/components/schemas/Store'}
+        till: {$ref: '#/components/schemas/Till'}
+        sequence: {$ref: '#/components/schemas/Count'}
+        reference: {type: string}
+        business_date: {type: string}
+        type: {type: string, description: The type of an operation.}
+        position: {$ref: '#/components/schemas/Count'}
+        recorded_at: {type: string, format: date-time}
+        mode: {$ref: '#/components/schemas/Mode'}
+        code: {$ref: '#/components/schemas/GiftCardCode'}
+        found_lines: {$ref: '#/components/schemas/StockLines'}
+        pending_lines: {$ref: '#/components/schemas/StockLines'}
+        voided_sale: {$ref: '#/components/schemas/RequestFields'}
+        id: {type: integer, format: int64}
+        kind: {type: string}
+        gift_card_id: {type: string}
+        epoch: {$ref: '#/components/schemas/Count'}
+        action: {type: string}
+        sku: {$ref: '#/components/schemas/Sku'}
+        quantity: {type: integer, format: int64}
+        idempotency_key: {type: string, description: Of an adjustment.}
+        subject: {type: string, description: Of an import.}
+        row_count: {$ref: '#/components/schemas/Count'}
+        total_quantity: {type: integer, format: int64}
+        after_position: {$ref: '#/components/schemas/Count', description: Of pruned history.}
+        last_position: {$ref: '#/components/schemas/Count'}
     ProductRow:
       type: object
       required: [sku, name, unit, stock]
@@ -2345,7 +2450,7 @@ components:
           description: The most points of one account that a partitioned store may spend without an exclusive slice.
         reclaim_policy: {type: string, enum: [full, none, forecast]}
         store_memory_limit_bytes:
-          {type: integer, minimum: 1048576, description: The most memory that one store can make one shard use.}
+          {type: integer, format: int64, minimum: 1048576, description: The most memory that one store can make one shard use.}
         shard_memory_limit_bytes:
           type: integer
           format: int64
@@ -2377,7 +2482,7 @@ components:
       type: object
       required: [id, kind, store, epoch, quantity, action, recorded_at]
       properties:
-        id: {type: [integer, string]}
+        id: {type: integer, format: int64}
         kind: {type: string, enum: [stock, points, gift_card]}
         gift_card_id: {type: string, description: A card is overdrawn only after a forced retirement or a hub restore.}
         sku: {$ref: '#/components/schemas/Sku'}
@@ -2391,7 +2496,7 @@ components:
       type: object
       required: [id, store, state]
       properties:
-        id: {type: [integer, string]}
+        id: {type: integer, format: int64}
         store: {$ref: '#/components/schemas/Store'}
         state: {type: string, enum: [pending, done, failed, in_doubt]}
         type: {type: string, enum: [supplier_charge, compensation_notice]}

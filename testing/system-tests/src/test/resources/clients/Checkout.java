@@ -1,16 +1,15 @@
 import org.openapitools.client.ApiClient;
 import org.openapitools.client.ApiException;
+import org.openapitools.client.api.HubApi;
 import org.openapitools.client.api.StoreApi;
 import org.openapitools.client.model.Line;
 import org.openapitools.client.model.PrefetchRequest;
 import org.openapitools.client.model.SaleRequest;
 
-/** Sells with the generated client. Usage: Checkout.java URL TOKEN TILL SKU */
+/** Sells with the generated client. Usage: Checkout.java URL TOKEN TILL SKU HUB_URL HUB_TOKEN */
 void main(String[] arguments) throws ApiException {
-    ApiClient client = new ApiClient();
-    client.updateBaseUri(arguments[0]);
-    client.setRequestInterceptor(request -> request.header("Authorization", "Bearer " + arguments[1]));
-    StoreApi store = new StoreApi(client);
+    StoreApi store = new StoreApi(createClient(arguments[0], arguments[1]));
+    HubApi hub = new HubApi(createClient(arguments[4], arguments[5]));
     String till = arguments[2];
     Line line = new Line().sku(arguments[3]).quantity(2L);
 
@@ -23,4 +22,16 @@ void main(String[] arguments) throws ApiException {
     } catch (ApiException refusal) {
         IO.println(refusal.getCode());
     }
+    var outcome = store.getOutcome(till, 2L);
+    IO.println("outcome " + outcome.getStatus() + " " + outcome.getShortLines().getFirst().getRequested());
+    IO.println("position " + (store.getStatus(null).getPosition() == null ? "unknown" : "known"));
+    IO.println("item " + hub.getItem(arguments[3], null).getUnit());
+    IO.println("shard " + (hub.getStatus(null).getShard() == null ? "unknown" : "known"));
+}
+
+ApiClient createClient(String url, String token) {
+    ApiClient client = new ApiClient();
+    client.updateBaseUri(url);
+    client.setRequestInterceptor(request -> request.header("Authorization", "Bearer " + token));
+    return client;
 }

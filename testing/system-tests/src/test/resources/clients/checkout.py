@@ -1,11 +1,12 @@
-"""Sells with the generated client. Usage: checkout.py URL TOKEN TILL SKU"""
+"""Sells with the generated client. Usage: checkout.py URL TOKEN TILL SKU HUB_URL HUB_TOKEN"""
 
 import sys
 
 import openapi_client as api  # type: ignore[import]
 
-url, token, till, sku = sys.argv[1:]
+url, token, till, sku, hub_url, hub_token = sys.argv[1:]
 store = api.StoreApi(api.ApiClient(api.Configuration(host=url, access_token=token)))
+hub = api.HubApi(api.ApiClient(api.Configuration(host=hub_url, access_token=hub_token)))
 lines = [api.Line(sku=sku, quantity=2)]
 
 store.prefetch(api.PrefetchRequest(lines=lines))
@@ -16,3 +17,8 @@ try:
     store.create_sale(api.SaleRequest(till=till, sequence=2, lines=[api.Line(sku=sku, quantity=5000)]))
 except api.ApiException as refusal:
     print(refusal.status)
+outcome = store.get_outcome(till, 2)
+print("outcome", outcome.status, outcome.short_lines[0].requested)
+print("position", "unknown" if store.get_status().position is None else "known")
+print("item", hub.get_item(sku).unit.value)
+print("shard", "unknown" if hub.get_status().shard is None else "known")

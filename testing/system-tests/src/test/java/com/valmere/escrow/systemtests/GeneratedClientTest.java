@@ -99,9 +99,20 @@ class GeneratedClientTest {
         String sku = chain.createItem(1_000);
         String url = chain.getClient().createStoreClient(1).getUrls().getFirst().toString();
         program.command().addAll(List.of(url, chain.getClient().getTillToken(1), TestChain.createUniqueNumber(), sku));
+        program.command()
+                .addAll(List.of(
+                        chain.getHubs().api().getUrls().getFirst().toString(),
+                        chain.getClient().getAdminToken()));
 
         assertThat(runProcess(program).requireSuccess().lines())
-                .containsExactly("sale connected", "last sequence 1", "409");
+                .containsExactly(
+                        "sale connected",
+                        "last sequence 1",
+                        "409",
+                        "outcome 409 5000",
+                        "position known",
+                        "item each",
+                        "shard known");
         chain.waitUntilMerged(1);
         assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(2);
     }
