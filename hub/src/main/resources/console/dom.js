@@ -73,8 +73,9 @@ export function createFigures(figures) {
  * @template Row
  * @param {Row[]} rows @param {string} emptyText @param {Column<Row>[]} columns
  * @param {(row: Row) => string | number} [getKey] identifies a row across refreshes; required if it has a button
+ * @param {number} [totalCount] the length of the list of which `rows` is a part
  */
-export function createTable(rows, emptyText, columns, getKey = () => '') {
+export function createTable(rows, emptyText, columns, getKey = () => '', totalCount = rows.length) {
   if (rows.length === 0) {
     return createElement('p', 'note', emptyText);
   }
@@ -96,7 +97,7 @@ export function createTable(rows, emptyText, columns, getKey = () => '') {
     createElement('thead', '', header),
     createElement('tbody', '', ...shownRows),
   );
-  const omission = `Showing the first ${MAX_ROW_COUNT} of ${formatNumber(rows.length)} rows.`;
+  const omission = `Showing the first ${MAX_ROW_COUNT} of ${formatNumber(Math.max(totalCount, rows.length))} rows.`;
   return createElement('div', '', table, rows.length > MAX_ROW_COUNT ? createElement('p', 'note', omission) : '');
 }
 

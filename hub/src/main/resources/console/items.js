@@ -32,7 +32,7 @@ let watchedSku = null;
 
 /**
  * The watched item's recent readings, oldest first, from which its sales rate follows.
- * @type {{sold: number, timeMs: number}[]}
+ * @type {{sold: number, timeMs: number, modeByStore: Map<number, string>}[]}
  */
 let readings = [];
 
@@ -49,6 +49,7 @@ export function initializeItems(refresh) {
 function watchItem(sku) {
   watchedSku = sku;
   readings = [];
+  setContent('item', createElement('p', 'note', `No figures of ${sku} have been read yet.`));
   /** @type {HTMLFormElement} */ (getElement('item-form')).sku.value = sku;
   getElement('item-form').scrollIntoView({block: 'nearest'});
   requestRefresh();
@@ -76,15 +77,22 @@ export async function refreshWatchedItem(reader) {
 }
 
 /**
- * A void lowers `sold`, so only its increases count.
- * @param {Item} item
+ * A void lowers `sold`, so only its increases count. A store that reconnects adds all the sales of its cut at once, so
+ * such an interval is left out.
+ * @param {Item} item @param {Slice[]} slices
  */
-function measureSalesRate(item) {
+function measureSalesRate(item, slices) {
   const timeMs = performance.now();
-  readings = [...readings.filter((reading) => timeMs - reading.timeMs < RATE_WINDOW_MS), {sold: item.sold, timeMs}];
-  const increases = readings.slice(1).map((reading, index) => Math.max(0, reading.sold - readings[index].sold));
-  const ratePerMinute = (60_000 * sumRows(increases, (increase) => increase)) / (timeMs - readings[0].timeMs);
-  return increases.length === 0 ? '…' : formatQuantity(Number(ratePerMinute.toPrecision(2)), item.unit);
+  const modeByStore = new Map(slices.filter(({mode}) => mode !== 'connected').map(({store, mode}) => [store, mode]));
+  readings = readings.filter((reading) => timeMs - reading.timeMs < RATE_WINDOW_MS);
+  readings.push({sold: item.sold, timeMs, modeByStore});
+  const intervals = readings
+    .slice(1)
+    .map((end, index) => ({start: readings[index], end}))
+    .filter(({start, end}) => [...start.modeByStore].every(([store, mode]) => end.modeByStore.get(store) === mode));
+  const sold = sumRows(intervals, ({start, end}) => Math.max(0, end.sold - start.sold));
+  const ratePerMinute = (60_000 * sold) / sumRows(intervals, ({start, end}) => end.timeMs - start.timeMs);
+  return intervals.length === 0 ? '…' : formatQuantity(Number(ratePerMinute.toPrecision(2)), item.unit);
 }
 
 /** @param {Item} item @param {Slice[]} slices */
@@ -108,7 +116,7 @@ function renderItem(item, slices) {
         'Held, live': formatStock(item.held - partitionedHeld),
         'Held, partitioned': formatStock(partitionedHeld),
         Pool: formatStock(item.exclusive_pool),
-        'Sold a minute': measureSalesRate(item),
+        'Sold a minute': measureSalesRate(item, slices),
         'Oversell limit': formatStock(item.oversell_limit),
         Compensated: formatStock(item.compensated),
         Debt: formatStock(item.debt),

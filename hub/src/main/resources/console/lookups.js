@@ -33,7 +33,7 @@ export function initializeLookups(getReader) {
   );
   addSubmitListener('operation-form', ({store, till, sequence}) =>
     showResult('operation', `Store ${store}, till ${till}, sequence ${sequence}`, getReader(), (reader) =>
-      describeOperation(reader, `/v1/stores/${store}/operations/${encodeURIComponent(till)}/${sequence}`),
+      describeOperation(reader, store, `/v1/stores/${store}/operations/${encodeURIComponent(till)}/${sequence}`),
     ),
   );
 }
@@ -61,8 +61,10 @@ async function describeAccount(reader, account) {
   return [createElement('dl', 'figures', ...createFigures(figures))];
 }
 
-/** @param {LedgerReader} reader @param {string} path */
-async function describeOperation(reader, path) {
+/** @param {LedgerReader} reader @param {string} store @param {string} path */
+async function describeOperation(reader, store, path) {
+  // Read first, so that the search for a void covers at least what `progress` reports as archived.
+  const progress = await reader.read(`/v1/stores/${store}`);
   const {voided_sale: voidedSale, ...operation} = await reader.read(path);
   const saleVoid = operation.type === 'sale' ? await reader.readOptional(`${path}/void`) : null;
   const content = await describeFields(reader, {...operation, 'time (UTC)': formatTime(operation.recorded_at)});
@@ -77,6 +79,12 @@ async function describeOperation(reader, path) {
       ' Its goods, points and payment are reversed.',
     );
     return [notice, createElement('div', 'reversed', ...content)];
+  }
+  const isHistoryComplete =
+    progress.is_retired || (progress.mode === 'connected' && progress.archived_position >= progress.merged_position);
+  if (operation.type === 'sale' && !isHistoryComplete) {
+    const text = `This hub lacks the store's operations after position ${progress.archived_position}`;
+    return [createElement('p', 'error', `${text}, so the sale may have been voided.`), ...content];
   }
   return voidedSale
     ? [...content, createElement('h3', '', 'The voided sale'), ...(await describeFields(reader, voidedSale))]

@@ -49,7 +49,7 @@ async function refreshPanels() {
   showCurrentView();
   const refreshes = /** @type {const} */ ([
     refreshStores(reader),
-    refreshActions(reader),
+    refreshActions(reader, summary.pending_action_count + summary.in_doubt_action_count + summary.failed_action_count),
     refreshWatchedItem(reader),
     refreshStockAtRisk(reader),
     refreshCompensations(reader),
@@ -68,8 +68,8 @@ async function refreshPanels() {
       'Actions to review': createWarningCount(summary.in_doubt_action_count + summary.failed_action_count),
     }),
   );
-  getElement('node-status').textContent =
-    `${status.node} · ${status.shard_count} shards · updated ${formatCurrentTime()}`;
+  const freshness = reader.isStale ? 'last known state, of unknown age' : `updated ${formatCurrentTime()}`;
+  getElement('node-status').textContent = `${status.node} · ${status.shard_count} shards · ${freshness}`;
   showBanner(reader.isStale ? STALE_WARNING : '');
 }
 

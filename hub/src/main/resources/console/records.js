@@ -17,6 +17,12 @@ const MAX_COMPENSATION_COUNT = 100;
 let compensations = [];
 let compensationCursor = '0';
 
+/**
+ * The action that the operator retried last, while it is pending.
+ * @type {?number}
+ */
+let changedActionId = null;
+
 /** @type {() => void} */
 let requestRefresh;
 
@@ -62,8 +68,8 @@ function describeQuantity({kind, sku, quantity}) {
     : `${formatNumber(quantity)} ${kind === 'points' ? 'points' : 'minor units'}`;
 }
 
-/** @param {import('./api.js').LedgerReader} reader */
-export async function refreshActions(reader) {
+/** @param {import('./api.js').LedgerReader} reader @param {number} openCount the number of open actions */
+export async function refreshActions(reader, openCount) {
   /** @type {{external_actions: ExternalAction[]}[]} */
   const pages = await Promise.all(
     ['in_doubt', 'failed', 'pending'].map((state) =>
@@ -85,8 +91,19 @@ export async function refreshActions(reader) {
   ];
   setContent(
     'action-table',
-    createTable(actions, 'Every external action is done or resolved.', columns, ({id}) => id),
+    createTable(actions, 'Every external action is done or resolved.', columns, ({id}) => id, openCount),
   );
+  const id = changedActionId;
+  const changed = id === null ? null : await reader.readOptional(`/v1/external-actions/${id}`);
+  if (changed !== null && id === changedActionId) {
+    showActionState(changed);
+  }
+}
+
+/** @param {ExternalAction} action */
+function showActionState({id, state}) {
+  changedActionId = state === 'pending' ? id : null;
+  setContent('action-result', createElement('span', '', `Action ${id} is now ${state}.`));
 }
 
 /** @param {ExternalAction} action */
@@ -144,8 +161,9 @@ async function changeAction(action, verb, body) {
     const changed = await sendRequest('POST', `/v1/external-actions/${action.id}/${verb}`, body, {
       'If-Match': `"${action.revision}"`,
     });
-    setContent('action-result', createElement('span', '', `Action ${action.id} is now ${changed.state}.`));
+    showActionState(changed);
   } catch (error) {
+    changedActionId = null;
     setContent('action-result', createElement('span', 'error', `Action ${action.id}: ${describeError(error)}`));
   }
   requestRefresh();

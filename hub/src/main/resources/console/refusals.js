@@ -17,7 +17,7 @@ import {ITEM_COLUMNS} from './items.js';
 import {setContent} from './patch.js';
 
 /**
- * @typedef {{store: number, age_ms: number, sale_count: number, refused_counts: Record<string, number>,
+ * @typedef {{store: number, age_ms: number, sale_count: ?number, refused_counts: Record<string, number>,
  *     cut_coverage: ?number}} StoreRefusals
  * @typedef {{sku: string, name: string, refused_count: number, store_count: number}} ItemRefusals
  * @typedef {{store: number, sku: string, name: string, unit: string, stock: number, found: number}} Recount
@@ -54,29 +54,45 @@ export async function refreshRefusals(reader) {
     return;
   }
   const requestedFilter = filter;
+  /** @type {import('./api.js').Store[]} */
+  const ledgerStores = [];
   const [{stores, items}, recountPage] = await Promise.all([
     sendRequest('GET', `/v1/refusals?${new URLSearchParams(filter)}`),
     reader.read('/v1/recounts', filter),
+    reader.readPages('/v1/stores', '0', (page) => ledgerStores.push(...page.stores)),
   ]);
-  if (requestedFilter === filter) {
-    renderStores(stores);
-    renderItems(items);
-    renderRecounts(recountPage);
-    nextRefreshTimeMs = performance.now() + REFRESH_INTERVAL_MS;
+  if (requestedFilter !== filter) {
+    return;
   }
+  nextRefreshTimeMs = performance.now() + REFRESH_INTERVAL_MS;
+  const selectedStores = ledgerStores.filter(({store}) => filter.store === undefined || store === Number(filter.store));
+  if (filter.store !== undefined && selectedStores.length === 0) {
+    for (const id of ['refusal-table', 'refused-item-table', 'recount-table']) {
+      setContent(id, createElement('p', 'error', `Store ${filter.store} is not a store of this chain.`));
+    }
+    return;
+  }
+  const reportingStores = new Set(/** @type {StoreRefusals[]} */ (stores).map(({store}) => store));
+  const unknownRows = selectedStores
+    .filter(({store, is_retired: isRetired}) => !isRetired && !reportingStores.has(store))
+    .map(({store}) => ({store, age_ms: 0, sale_count: null, refused_counts: {}, cut_coverage: null}));
+  renderStores([...unknownRows, ...stores]);
+  renderItems(items, unknownRows.length > 0);
+  renderRecounts(recountPage);
 }
 
 /** @param {StoreRefusals} store */
 function getRefusedShare(store) {
-  return sumRows(Object.values(store.refused_counts), (count) => count) / Math.max(1, store.sale_count);
+  return sumRows(Object.values(store.refused_counts), (count) => count) / Math.max(1, store.sale_count ?? 0);
 }
 
 /**
- * Returns the share of sales that the store has refused or would refuse in a cut, whichever is larger.
+ * Returns the share of sales that the store has refused or would refuse in a cut, whichever is larger. An unknown
+ * coverage may be the worst, unless the store has had no sale.
  * @param {StoreRefusals} store
  */
 function getWorstShare(store) {
-  return Math.max(getRefusedShare(store), 1 - (store.cut_coverage ?? 1));
+  return Math.max(getRefusedShare(store), 1 - (store.cut_coverage ?? (store.sale_count === 0 ? 1 : 0)));
 }
 
 /** @param {StoreRefusals} store */
@@ -99,8 +115,8 @@ function renderStores(stores) {
       getCell: (store) => (store.cut_coverage === null ? 'unknown' : formatPercent(store.cut_coverage)),
       isNumber: true,
     },
-    {title: 'Sales', getCell: (store) => store.sale_count, isNumber: true},
-    {title: 'Refused', getCell: (store) => formatPercent(getRefusedShare(store)), isNumber: true},
+    {title: 'Sales', getCell: (store) => store.sale_count ?? 'unknown', isNumber: true},
+    {title: 'Refused', getCell: (store) => (store.sale_count === null ? 'unknown' : formatPercent(getRefusedShare(store))), isNumber: true},
     {title: 'Causes', getCell: describeCauses},
   ];
   setContent(
@@ -109,8 +125,8 @@ function renderStores(stores) {
   );
 }
 
-/** @param {ItemRefusals[]} items */
-function renderItems(items) {
+/** @param {ItemRefusals[]} items @param {boolean} isIncomplete whether the hubs lack the figures of a store */
+function renderItems(items, isIncomplete) {
   /** @type {import('./dom.js').Column<ItemRefusals>[]} */
   const columns = [
     ...ITEM_COLUMNS,
@@ -119,7 +135,7 @@ function renderItems(items) {
   ];
   setContent(
     'refused-item-table',
-    createTable(items, 'No item was refused.', columns, (item) => item.sku),
+    createTable(items, isIncomplete ? 'No refusal is known, but figures are missing.' : 'No item was refused.', columns, (item) => item.sku),
   );
 }
 

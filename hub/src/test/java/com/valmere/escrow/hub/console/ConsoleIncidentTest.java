@@ -41,16 +41,7 @@ class ConsoleIncidentTest extends ConsoleFixture {
 
     @Test
     void showsAFailedActionThatFollowsAPageOfAbandonedOnes() {
-        ScriptedStore store = stores.getFirst();
-        store.getSession(1).reportFields(report -> {
-            for (int sequence = 1; sequence <= 1_001; sequence++) {
-                report.addSupplierChargesBuilder()
-                        .setPosition(sequence)
-                        .setSequence(sequence)
-                        .setSupplier("dairy-" + sequence);
-            }
-        });
-        hubs.simulator.runFor(10_000);
+        addFailedCharges();
         for (JsonNode action :
                 hubs.get("/v1/external-actions?state=failed").body().get("external_actions")) {
             hubs.send("POST", "/v1/external-actions/" + action.get("id") + "/resolve", "{'state':'failed'}");
@@ -194,6 +185,84 @@ class ConsoleIncidentTest extends ConsoleFixture {
         bridge.runExclusively(() -> store.sell(FLASH_SKU, 1));
         browser.waitForText("#item", "7 of 1,000 units sold");
         assertThat(browser.find("#item").getText()).containsPattern("Sold a minute\n[1-9]");
+    }
+
+    @Test
+    void countsOpenActionsBeyondTheFirstPage() {
+        addFailedCharges();
+        openConsole();
+
+        browser.waitForText("#action-table", "of 1,001 rows");
+    }
+
+    @Test
+    void warnsThatASaleOfAPartitionedStoreMayBeVoided() {
+        uploadHistory(stores.getFirst(), false);
+        hubs.simulator.runFor(2_000);
+        isolateStores(hubs.simulator, store -> store == 1);
+        hubs.simulator.runFor(10_000);
+        openConsole();
+
+        browser.submitForm("operation-form", "1", "front/3", "1041");
+
+        browser.waitForText("#operation", "after position 1, so the sale may have been voided");
+    }
+
+    @Test
+    void salesRateExcludesAMergedBacklog() {
+        SimulatedNetwork.Cut cut = isolateStores(hubs.simulator, store -> store == 2);
+        hubs.simulator.runFor(10_000);
+        openConsole();
+        browser.submitForm("item-form", FLASH_SKU);
+        browser.waitForText("#item", "Sold a minute\n0 units");
+
+        bridge.runExclusively(() -> {
+            cut.heal();
+            stores.getLast().beginNewEpoch();
+            stores.getLast().sell(FLASH_SKU, 200);
+            hubs.simulator.runFor(3_000);
+        });
+
+        browser.waitForText("#item", "200 of 1,000 units sold");
+        assertThat(browser.find("#item").getText()).doesNotContainPattern("Sold a minute\n[1-9]");
+    }
+
+    @Test
+    void listsAStoreWithoutStatisticsAsUnknownAndRejectsAnUnknownStore() {
+        openConsole();
+        browser.waitForText("#refusal-table", "2 unknown unknown unknown");
+
+        browser.submitForm("refusal-form", "9");
+
+        browser.waitForText("#refused-item-table", "Store 9 is not a store of this chain");
+    }
+
+    @Test
+    void removesThePreviousItemWhileTheHubIsUnavailable() {
+        openConsole();
+        browser.submitForm("item-form", FLASH_SKU);
+        browser.waitForText("#item", "Espresso machine");
+        bridge.runExclusively(() -> {
+            hubs.simulator.getNetwork().isolate(id -> id.role() == NodeId.Role.HUB && id.replica() == 1);
+            hubs.simulator.getHost(NodeId.ofHub(1, 2)).crash();
+        });
+        browser.waitForText("#banner", "not up to date");
+
+        browser.submitForm("item-form", "other");
+
+        browser.waitForText("#item", "No figures of other");
+    }
+
+    private void addFailedCharges() {
+        stores.getFirst().getSession(1).reportFields(report -> {
+            for (int sequence = 1; sequence <= 1_001; sequence++) {
+                report.addSupplierChargesBuilder()
+                        .setPosition(sequence)
+                        .setSequence(sequence)
+                        .setSupplier("dairy-" + sequence);
+            }
+        });
+        hubs.simulator.runFor(10_000);
     }
 
     private void addChargeInDoubt(long sequence) {

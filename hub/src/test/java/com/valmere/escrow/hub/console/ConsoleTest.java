@@ -203,7 +203,7 @@ class ConsoleTest extends ConsoleFixture {
     void retriesAndResolvesExternalActions() {
         browser.click(By.xpath("//tr[contains(., 'dairy')]//button[.='Retry']"));
         browser.driver.switchTo().alert().accept();
-        browser.waitForText("#action-result", "is now pending");
+        browser.waitForText("#action-result", "is now failed");
 
         browser.click(By.xpath("//tr[contains(., 'bakery')]//button[.='Mark done']"));
         Alert prompt = browser.driver.switchTo().alert();
@@ -224,5 +224,6 @@ class ConsoleTest extends ConsoleFixture {
 
         browser.waitForText("#banner", "cannot confirm that it is up to date");
         browser.waitForText("#store-table tbody td:nth-child(3)", "unknown");
+        browser.waitForText("#node-status", "last known state");
     }
 }
