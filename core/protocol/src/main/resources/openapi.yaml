@@ -2450,7 +2450,12 @@ components:
           description: The most points of one account that a partitioned store may spend without an exclusive slice.
         reclaim_policy: {type: string, enum: [full, none, forecast]}
         store_memory_limit_bytes:
-          {type: integer, format: int64, minimum: 1048576, description: The most memory that one store can make one shard use.}
+          {
+            type: integer,
+            format: int64,
+            minimum: 1048576,
+            description: The most memory that one store can make one shard use.,
+          }
         shard_memory_limit_bytes:
           type: integer
           format: int64

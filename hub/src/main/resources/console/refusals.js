@@ -116,7 +116,11 @@ function renderStores(stores) {
       isNumber: true,
     },
     {title: 'Sales', getCell: (store) => store.sale_count ?? 'unknown', isNumber: true},
-    {title: 'Refused', getCell: (store) => (store.sale_count === null ? 'unknown' : formatPercent(getRefusedShare(store))), isNumber: true},
+    {
+      title: 'Refused',
+      getCell: (store) => (store.sale_count === null ? 'unknown' : formatPercent(getRefusedShare(store))),
+      isNumber: true,
+    },
     {title: 'Causes', getCell: describeCauses},
   ];
   setContent(
@@ -135,7 +139,12 @@ function renderItems(items, isIncomplete) {
   ];
   setContent(
     'refused-item-table',
-    createTable(items, isIncomplete ? 'No refusal is known, but figures are missing.' : 'No item was refused.', columns, (item) => item.sku),
+    createTable(
+      items,
+      isIncomplete ? 'No refusal is known, but figures are missing.' : 'No item was refused.',
+      columns,
+      (item) => item.sku,
+    ),
   );
 }
 
