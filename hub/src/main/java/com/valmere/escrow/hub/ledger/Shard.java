@@ -157,7 +157,7 @@ final class Shard {
                 clock,
                 stormDetector,
                 workCounts);
-        blockedSales = new BlockedSales(sessions, catalog, records);
+        blockedSales = new BlockedSales(sessions, catalog, records, settings);
         divergences = new Divergences(sessions, clock);
         mergedHistories = new MergedHistories(records.file);
         rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, clock, settings);
@@ -220,7 +220,10 @@ final class Shard {
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
-            case REBUILD_STORE -> rebuilds.rebuildStore(command.getRebuildStore());
+            case REBUILD_STORE ->
+                blockedSales.observeRebuild(
+                        command.getRebuildStore().getFinalReport(),
+                        () -> rebuilds.rebuildStore(command.getRebuildStore()));
             case FENCE_STORE -> sessionCommands.fenceStore(command.getFenceStore(), settings);
             case STAGE_SALVAGE -> rebuilds.stageSalvage(command.getStageSalvage());
             case APPEND_MERGE_RECORDS -> rebuilds.appendMergeRecords(command.getAppendMergeRecords());

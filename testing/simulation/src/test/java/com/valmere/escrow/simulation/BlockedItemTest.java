@@ -1,13 +1,16 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** A product recall while stores are cut off. */
-class BlockedItemTest extends ChainFixture {
+class BlockedItemTest extends SalvageFixture {
     @Test
     void storeThatMissedTheBlockIsListedAndSoAreItsSales() {
         sellItems(3, 1);
@@ -31,6 +34,56 @@ class BlockedItemTest extends ChainFixture {
                             discrepancy.get("after_position").asLong() + 1,
                             discrepancy.get("last_position").asLong());
         });
+    }
+
+    @Test
+    void aVoidOfAnEarlierSaleHidesNoSaleAndAVoidedSaleIsNotListed() {
+        JsonNode earlierSale = sellItems(1, 3);
+        simulator.runFor(SETTLE_TIME_MS);
+        cutStore(1);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        for (JsonNode sale : List.of(earlierSale, sellItems(1, 5))) {
+            postOperation(
+                    1,
+                    "/v1/voids",
+                    Map.of(
+                            "original",
+                            Map.of(
+                                    "till",
+                                    "t",
+                                    "sequence",
+                                    sale.required("sequence").asLong())));
+        }
+        sellItems(1, 2);
+
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        // Expected to fail: the shard compares sold totals, which are net of voids.
+        assertThatThrownBy(() -> assertThat(listBlockedQuantities()).containsExactly(2))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void salesThatARebuildMergesAreListed() throws IOException {
+        cutStore(1);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        sellItems(1, 7);
+        simulator.runFor(SETTLE_TIME_MS);
+        var logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.getNetwork().healAll();
+
+        rebuildStore(logs);
+
+        assertThat(listBlockedQuantities()).containsExactly(7);
+    }
+
+    private List<Integer> listBlockedQuantities() {
+        return listDiscrepancies().stream()
+                .filter(discrepancy -> discrepancy.get("kind").asString().equals("blocked_item_sold"))
+                .map(discrepancy -> discrepancy.get("quantity").asInt())
+                .toList();
     }
 
     private void cutStore(int store) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.ledger.catalog;
 
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
@@ -7,29 +8,40 @@ import com.valmere.escrow.hub.ledger.table.Item;
 import com.valmere.escrow.hub.wire.BlockedItemSales;
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Lists what a reconnecting store has sold of blocked items. A connected store needs no check, because the request
  * that blocks an item waits for it.
  */
-public record BlockedSales(Sessions sessions, Catalog catalog, Records records) {
-    /**
-     * Compares the blocked items' totals before and after {@code merger} runs, which adds no cost to the merge of other
-     * keys.
-     */
+public record BlockedSales(Sessions sessions, Catalog catalog, Records records, Settings settings) {
     public CommandResult.Builder observeMerge(Report report, Function<Report, CommandResult.Builder> merger) {
         Session session = sessions.find(report.getStore());
-        if (session == null || report.getIsPartial() || isConnected(session, report)) {
-            return merger.apply(report);
-        }
+        return session == null || report.getIsPartial() || isConnected(session, report)
+                ? merger.apply(report)
+                : recordSales(session, () -> merger.apply(report));
+    }
+
+    /** Lists the sales that {@code rebuild} merges: those of {@code finalReport}, and those that a salvage has staged. */
+    public CommandResult.Builder observeRebuild(Report finalReport, Supplier<CommandResult.Builder> rebuild) {
+        Session session = sessions.find(finalReport.getStore());
+        return session == null || !settings.isAtLeast(FormatVersion.V3) ? rebuild.get() : recordSales(session, rebuild);
+    }
+
+    /**
+     * Compares the blocked items' totals before and after {@code merge} runs, which adds no cost to the merge of other
+     * keys.
+     */
+    private CommandResult.Builder recordSales(Session session, Supplier<CommandResult.Builder> merge) {
         List<Item> items = catalog.listBlockedItems();
         long[] oldSoldTotals = items.stream().mapToLong(Item::getSold).toArray();
         long afterPosition = session.getMergedPosition();
-        CommandResult.Builder result = merger.apply(report);
+        CommandResult.Builder result = merge.get();
         for (int i = 0; i < items.size(); i++) {
             long quantity = items.get(i).getSold() - oldSoldTotals[i];
             if (quantity > 0) {
