@@ -1,6 +1,7 @@
 package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.Compensation;
@@ -44,14 +45,11 @@ class RandomScheduleTest {
     }
 
     @Test
-    void everyScheduleWithBlocksRepairsAndUnusedBorrowsConverges() throws IOException {
+    void everyScheduleWithBlocksRepairsAndUnusedBorrowsConverges() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            Schedule schedule = new Schedule(seed);
-            try {
-                schedule.runWithSuppressedPasses();
-            } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("seed " + seed, e);
-            }
+            assertThatCode(new Schedule(seed)::runWithSuppressedPasses)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
         }
     }
 

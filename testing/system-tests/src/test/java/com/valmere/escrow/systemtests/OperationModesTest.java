@@ -55,7 +55,7 @@ class OperationModesTest {
     @DedicatedChain(storeCount = 2, hasSessionTimeout = false)
     void everyOperationFollowsItsRuleInEveryMode() throws IOException {
         String roamingAccount = chain.createAccount(POINTS, OTHER_STORE);
-        makePointsExclusive(roamingAccount, OTHER_STORE);
+        String scarceSku = createItemWithStandby();
         String cardCode = issueGiftCard(1_000);
         Map<String, ?> cardPayment = Map.of("lines", List.of(), "gift_card", Map.of("code", cardCode, "amount", 300));
         receipts.add(till.postOperation("/v1/sales", cardPayment).requireSuccess());
@@ -65,12 +65,14 @@ class OperationModesTest {
         sendRequests("partitioned", createRequests());
         assertSliceBoundsDebits();
         assertAllowanceBoundsRedemptions(roamingAccount);
+        Map<String, ?> standbySale = Map.of("lines", List.of(Till.createLine(scarceSku, getSliceIfCut(scarceSku))));
+        receipts.add(till.postOperation("/v1/sales", standbySale).requireSuccess());
         assertThat(lookUpGiftCard(cardCode).path("balance").isNull()).isTrue();
         waitUntilAsserted(() ->
                 assertThat(listCharges()).as("the charge of the cut is queued").hasSize(1));
 
         Map<String, Request> recoveryRequests = createRequests();
-        // The redemption in the cut opens a claim. Recovery lasts until the member's home store releases the points.
+        // The sale of standby units opens a claim. Recovery lasts until the other store releases its units.
         chain.getLinks().cutStores(List.of(OTHER_STORE));
         chain.getLinks().setShape(List.of(LinkEnd.ofStore(STORE)), SLOW_LINK);
         chain.getLinks().healStores(List.of(STORE));
@@ -203,26 +205,31 @@ class OperationModesTest {
         });
     }
 
-    /** Empties the account's pool, so that a redemption at a cut-off store opens a claim. */
-    private void makePointsExclusive(String accountNumber, int store) {
-        chain.getHubs().waitForPropagation();
-        long oldGrantCount = getGrantCount();
+    /** Creates an item with an empty pool and a standby part at {@link #STORE}, whose sale in a cut opens a claim. */
+    private String createItemWithStandby() {
+        String scarceSku = chain.createItem(0);
+        Till otherTill = chain.createTill(OTHER_STORE);
+        Map<String, ?> delivery = Map.of("lines", List.of(Till.createLine(scarceSku, 3)));
+        receipts.add(till.postOperation("/v1/deliveries", delivery).requireSuccess());
+        otherTill.postOperation("/v1/deliveries", delivery).requireSuccess();
         waitUntilAsserted(() -> {
-            chain.createTill(store).getApi().sendRequest("POST", "/v1/prefetch", Map.of("account", accountNumber));
-            assertThat(getGrantCount()).isGreaterThan(oldGrantCount);
+            assertThat(till.getSlice(scarceSku) + otherTill.getSlice(scarceSku)).isEqualTo(6);
+            assertThat(getSliceIfCut(scarceSku)).isGreaterThan(till.getSlice(scarceSku));
         });
+        chain.getHubs().waitForPropagation();
+        return scarceSku;
     }
 
-    private long getGrantCount() {
-        return chain.getHubs().api().getJson("/v1/summary").path("grant_count").asLong();
+    private long getSliceIfCut(String itemSku) {
+        return till.getApi()
+                .getJson("/v1/items/" + itemSku)
+                .required("slice_if_cut")
+                .asLong();
     }
 
     /** The item's shard may be partitioned a moment after the store's first one, and its slice then grows. */
     private void assertSliceBoundsDebits() {
-        long sliceIfCut = till.getApi()
-                .getJson("/v1/items/" + sku)
-                .required("slice_if_cut")
-                .asLong();
+        long sliceIfCut = getSliceIfCut(sku);
         Map<String, ?> excess = Map.of("lines", createLines(sliceIfCut + 1));
         assertThat(till.postOperation("/v1/sales", excess).getProblemCode()).isEqualTo("insufficient_stock");
         assertThat(till.postOperation("/v1/write-offs", excess).getProblemCode())
