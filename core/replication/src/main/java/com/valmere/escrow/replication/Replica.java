@@ -49,6 +49,11 @@ public interface Replica<R> {
     /** Returns whether this node has caught up and may vote. Thread-safe. */
     boolean isReady();
 
+    /** Returns whether the state machine is undamaged and holds a committed state, however old. Call it on the event loop. */
+    default boolean hasUsableState() {
+        return isReady();
+    }
+
     /**
      * Returns false once this node has known no leader for longer than an election takes, or has lagged for some seconds
      * without committing anything. Thread-safe.

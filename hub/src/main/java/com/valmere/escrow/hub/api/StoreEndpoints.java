@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.LedgerRouter;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.LinkList;
 import com.valmere.escrow.hub.wire.LinkView;
 import com.valmere.escrow.hub.wire.OpenStore;
 import com.valmere.escrow.hub.wire.Page;
@@ -21,6 +22,7 @@ import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.EventLoop;
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.HttpRequest;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
@@ -35,11 +37,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, opens and retires stores. A store has one session per shard, and is shown in the worst of their modes. */
 final class StoreEndpoints {
     private static final long MAX_POSITION = 1L << 53;
+    private static final long STALE_LINKS_TIMEOUT_MS = 1_500;
 
     record Store(
             int store,
@@ -249,7 +253,8 @@ final class StoreEndpoints {
     }
 
     private CompletableFuture<HttpResponse> listLinks(HttpRequest request) {
-        return shards.callAll(this::readLinks).thenApply(lists -> {
+        boolean allowsStale = QueryParameters.allowsStale(request);
+        return shards.callAll(shard -> readLinks(shard, allowsStale)).thenApply(lists -> {
             Map<Integer, Link> links = new TreeMap<>();
             lists.stream()
                     .flatMap(List::stream)
@@ -259,15 +264,29 @@ final class StoreEndpoints {
         });
     }
 
-    private CompletableFuture<List<Link>> readLinks(int shard) {
+    private CompletableFuture<List<Link>> readLinks(int shard, boolean allowsStale) {
         LedgerQuery query = LedgerQuery.newBuilder()
                 .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
                 .build();
-        return router.listLinks(shard).thenCombine(router.query(shard, query, true), (links, result) -> {
+        CompletableFuture<LinkList> leaderLinks = allowsStale
+                ? Futures.awaitOrElse(
+                        loop,
+                        router.listLinks(shard).exceptionally(_ -> LinkList.getDefaultInstance()),
+                        STALE_LINKS_TIMEOUT_MS,
+                        LinkList.getDefaultInstance())
+                : router.listLinks(shard);
+        return leaderLinks.thenCombine(router.query(shard, query, true), (links, result) -> {
             Map<Integer, Long> expiryTimesMs = result.getSessionsList().stream()
                     .collect(Collectors.toMap(SessionView::getStore, SessionView::getExpiredAtMs));
-            return links.getLinksList().stream()
-                    .map(view -> toLink(view, expiryTimesMs.getOrDefault(view.getStore(), 0L)))
+            // Without a leader, the replica knows only what was committed.
+            Stream<LinkView> views = links.getLinksCount() > 0 || !allowsStale
+                    ? links.getLinksList().stream()
+                    : result.getSessionsList().stream()
+                            .map(session -> LinkView.newBuilder()
+                                    .setStore(session.getStore())
+                                    .setReportedPosition(session.getCursor())
+                                    .build());
+            return views.map(view -> toLink(view, expiryTimesMs.getOrDefault(view.getStore(), 0L)))
                     .toList();
         });
     }

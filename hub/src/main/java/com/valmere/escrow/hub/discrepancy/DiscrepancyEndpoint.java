@@ -11,7 +11,6 @@ import com.valmere.escrow.hub.wire.HistoryResponse;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
-import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -125,7 +124,7 @@ public final class DiscrepancyEndpoint {
 
         private CompletableFuture<SectionPage> readGaps(long after, int count) {
             return Futures.awaitAll(IntStream.rangeClosed(1, shardCount)
-                            .mapToObj(shard -> readRebuilds(shard, RebuildsImage.newBuilder())))
+                            .mapToObj(shard -> ledger.readRebuilds(shard, allowsStale)))
                     .thenApply(shards -> {
                         List<Discrepancy> gaps = new ArrayList<>(Discrepancy.UnmergedOperations.listRanges(shards));
                         gaps.addAll(Discrepancy.HistoryGap.listGaps(shards));
@@ -134,19 +133,6 @@ public final class DiscrepancyEndpoint {
                                 gaps.stream().skip(after).limit(count).toList(),
                                 after < gaps.size() - count ? after + count : null);
                     });
-        }
-
-        private CompletableFuture<RebuildsImage> readRebuilds(int shard, RebuildsImage.Builder earlierPages) {
-            LedgerQuery query = LedgerQuery.newBuilder()
-                    .setListRebuilds(true)
-                    .setFirstRebuildIndex(earlierPages.getRebuildsCount())
-                    .build();
-            return ledger.query(shard, query, allowsStale).thenCompose(result -> {
-                earlierPages.mergeFrom(result.getRebuilds());
-                return result.hasNext()
-                        ? readRebuilds(shard, earlierPages)
-                        : CompletableFuture.completedFuture(earlierPages.build());
-            });
         }
 
         private CompletableFuture<SectionPage> readExcessReturns(int shard, long afterId, int count) {

@@ -3,12 +3,10 @@ package com.valmere.escrow.hub.discrepancy;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.routing.LedgerClient;
-import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.Page;
-import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.hub.routing.MergedPositions;
+import com.valmere.escrow.hub.routing.MergedPositions.MergedPosition;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
-import com.valmere.escrow.protocol.wire.SessionMode;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.UnavailableException;
@@ -22,23 +20,20 @@ public record MergedHistoryBarrier(
     /** Fails if the archive does not get there in time, except for history that only a partitioned store has. */
     public CompletableFuture<?> awaitMergedHistory() {
         int shard = context.id().group();
-        LedgerQuery query = LedgerQuery.newBuilder()
-                .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
-                .build();
-        return ledger.query(shard, query, false)
-                .thenCompose(result -> Futures.awaitAll(result.getSessionsList().stream()
-                        .filter(session -> Keys.getHomeShard(session.getStore(), context.shardCount()) == shard)
-                        .filter(session -> storage.getPosition(session.getStore()) < session.getMergedPosition())
+        return new MergedPositions(ledger, context.shardCount())
+                .readPositions(1, Limits.MAX_STORE_COUNT, false)
+                .thenCompose(stores -> Futures.awaitAll(stores.stream()
+                        .filter(merged -> Keys.getHomeShard(merged.store(), context.shardCount()) == shard)
+                        .filter(merged -> storage.getPosition(merged.store()) < merged.position())
                         .map(this::awaitStore)));
     }
 
-    private CompletableFuture<Void> awaitStore(SessionView session) {
-        int store = session.getStore();
-        return storage.awaitPosition(store, session.getMergedPosition(), CATCH_UP_TIMEOUT_MS)
+    private CompletableFuture<Void> awaitStore(MergedPosition merged) {
+        int store = merged.store();
+        return storage.awaitPosition(store, merged.position(), CATCH_UP_TIMEOUT_MS)
                 .thenAccept(position -> {
-                    boolean isObtainable = session.getMode() != SessionMode.SESSION_MODE_PARTITIONED
-                            || sources.findLeadingPeer(store, position) != null;
-                    if (position < session.getMergedPosition() && isObtainable) {
+                    boolean isObtainable = !merged.isPartitioned() || sources.findLeadingPeer(store, position) != null;
+                    if (position < merged.position() && isObtainable) {
                         throw new UnavailableException(
                                 context.id() + " is still fetching the history of store " + store);
                     }

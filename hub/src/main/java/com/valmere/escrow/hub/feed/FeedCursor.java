@@ -100,6 +100,27 @@ final class FeedCursor {
         }
     }
 
+    /** Returns the followed stores, up to the last one that has a position. */
+    IntStream streamStores() {
+        return IntStream.range(getFirstStore(), getFirstStore() + state.getPositionsCount());
+    }
+
+    void rewindPosition(int store, long maxPosition) {
+        state.setPositions(store - getFirstStore(), Math.min(getPosition(store), maxPosition));
+    }
+
+    long getRebuildTimeMs() {
+        return state.getRebuildTimeMs();
+    }
+
+    void advanceRebuildTime(long timeMs) {
+        state.setRebuildTimeMs(Math.max(getRebuildTimeMs(), timeMs));
+    }
+
+    FeedCursor copyCursor() {
+        return new FeedCursor(state.clone());
+    }
+
     FeedQuery createQuery(int firstStore, int lastStore, int limit) {
         List<Long> positions = state.getPositionsList();
         int firstIndex = Math.min(firstStore - getFirstStore(), positions.size());

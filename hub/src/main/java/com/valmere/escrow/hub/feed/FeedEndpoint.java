@@ -4,13 +4,11 @@ import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
-import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.LedgerClient;
+import com.valmere.escrow.hub.routing.MergedPositions;
+import com.valmere.escrow.hub.routing.MergedPositions.MergedPosition;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
-import com.valmere.escrow.hub.wire.LedgerQuery;
-import com.valmere.escrow.hub.wire.Page;
-import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.json.Field;
 import com.valmere.escrow.runtime.NodeContext;
@@ -40,11 +38,13 @@ public final class FeedEndpoint {
     private final NodeContext context;
     private final LedgerClient ledger;
     private final HistoryClient history;
+    private final MergedPositions positions;
 
     public FeedEndpoint(NodeContext context, LedgerClient ledger, HistoryClient history) {
         this.context = context;
         this.ledger = ledger;
         this.history = history;
+        this.positions = new MergedPositions(ledger, context.shardCount());
     }
 
     public void registerRoutes(Routes routes) {
@@ -85,6 +85,7 @@ public final class FeedEndpoint {
         }
 
         CompletableFuture<HttpResponse> readPage() {
+            FeedCursor start = cursor.copyCursor();
             return new HubEntries(ledger)
                     .readEntries(cursor, remainingCount, allowsStale)
                     .thenCompose(result -> {
@@ -94,6 +95,9 @@ public final class FeedEndpoint {
                                 result.entries().size());
                         return result.hasMore() ? CompletableFuture.completedFuture(true) : readArchives(0);
                     })
+                    .thenCompose(hasMore -> new ReusedPositionDetector(ledger, allowsStale)
+                            .checkPage(start, cursor)
+                            .thenApply(_ -> hasMore))
                     .thenCompose(hasMore -> hasMore
                             ? CompletableFuture.completedFuture(createResponse(true, null))
                             : listLaggingStores().thenApply(stores -> createResponse(false, stores)));
@@ -126,20 +130,15 @@ public final class FeedEndpoint {
             });
         }
 
-        /** One shard's merged position is enough, because it is at least the position that every shard has merged. */
         private CompletableFuture<List<Integer>> listLaggingStores() {
-            Page.Builder page = Page.newBuilder()
-                    .setAfter(cursor.getFirstStore() - 1)
-                    .setLimit(cursor.getLastStore() - cursor.getFirstStore() + 1);
-            return ledger.query(
-                            context.id().group(),
-                            LedgerQuery.newBuilder().setListSessions(page).build(),
-                            allowsStale)
-                    .thenApply(result -> result.getSessionsList().stream()
-                            .filter(session -> session.getStore() <= cursor.getLastStore())
-                            .filter(session -> !Generations.isGenerationStart(session.getMergedPosition()))
-                            .filter(session -> session.getMergedPosition() > cursor.getPosition(session.getStore()))
-                            .map(SessionView::getStore)
+            if (cursor.getLastStore() == 0) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            return positions
+                    .readPositions(cursor.getFirstStore(), cursor.getLastStore(), allowsStale)
+                    .thenApply(stores -> stores.stream()
+                            .filter(merged -> merged.position() > cursor.getPosition(merged.store()))
+                            .map(MergedPosition::store)
                             .toList());
         }
 

@@ -4,6 +4,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.http.Problem;
 import java.util.Optional;
@@ -25,6 +26,25 @@ public interface LedgerClient {
      * replica of the shard holds.
      */
     CompletableFuture<QueryResult> query(int shard, LedgerQuery query, boolean allowStale);
+
+    /** Reads every page of the summary of the rebuilds that {@code shard} has recorded. */
+    default CompletableFuture<RebuildsImage> readRebuilds(int shard, boolean allowStale) {
+        return readRebuilds(shard, allowStale, RebuildsImage.newBuilder());
+    }
+
+    private CompletableFuture<RebuildsImage> readRebuilds(
+            int shard, boolean allowStale, RebuildsImage.Builder earlierPages) {
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListRebuilds(true)
+                .setFirstRebuildIndex(earlierPages.getRebuildsCount())
+                .build();
+        return query(shard, query, allowStale).thenCompose(result -> {
+            earlierPages.mergeFrom(result.getRebuilds());
+            return result.hasNext()
+                    ? readRebuilds(shard, allowStale, earlierPages)
+                    : CompletableFuture.completedFuture(earlierPages.build());
+        });
+    }
 
     /** Returns how the replicas of {@code shard} that answer differ, if they do. */
     CompletableFuture<Optional<String>> findDivergence(int shard);

@@ -66,7 +66,7 @@ public final class LedgerServer {
                                 .build());
             case CURRENT_QUERY -> replica.awaitReadBarrier().thenApply(_ -> runQuery(request.getCurrentQuery()));
             case STALE_QUERY ->
-                replica.isReady()
+                canServeStaleQuery()
                         ? CompletableFuture.completedFuture(request.getStaleQuery())
                                 .thenApply(this::runQuery)
                         : CompletableFuture.failedFuture(new UnavailableException("the replica is catching up"));
@@ -75,6 +75,11 @@ public final class LedgerServer {
             case GET_TOTALS -> CompletableFuture.completedFuture(getTotals(request.getGetTotals()));
             case KIND_NOT_SET -> CompletableFuture.failedFuture(new UnavailableException("unknown ledger request"));
         };
+    }
+
+    /** A replica that is catching up defers to the leader. One without a quorum cannot catch up, and serves what it has. */
+    private boolean canServeStaleQuery() {
+        return replica.isReady() || (!replica.hasQuorum() && replica.hasUsableState());
     }
 
     private CompletableFuture<CommandResult> submitCommand(LedgerCommand command) {

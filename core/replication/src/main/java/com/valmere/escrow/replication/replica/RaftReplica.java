@@ -142,6 +142,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
+    public boolean hasUsableState() {
+        return state.isUsable() && state.getAppliedIndex() > 0;
+    }
+
+    @Override
     public boolean hasQuorum() {
         return progressMonitor.hasQuorum();
     }

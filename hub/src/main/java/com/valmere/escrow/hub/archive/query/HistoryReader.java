@@ -118,8 +118,15 @@ public final class HistoryReader {
     private CompletableFuture<Result> scanArchive(OperationQuery query) {
         long position = storage.getPosition(query.getStore());
         List<Extent> extents = storage.getExtents(query.getStore(), query.getAfterPosition(), position);
-        long prunedThrough = storage.getCheckpointPosition(query.getStore());
-        return runTask(() -> new Result(scanExtents(query, extents), position, prunedThrough));
+        long checkpointPosition = storage.getCheckpointPosition(query.getStore());
+        return runTask(() -> {
+            OperationPage page = scanExtents(query, extents);
+            // A node can receive a pruned block before it learns the checkpoint.
+            long lastPosition =
+                    isFinal(query, page) ? page.operations().getLast().position() : position;
+            long prunedPosition = scanner.findPrunedPosition(extents, lastPosition);
+            return new Result(page, position, Math.max(checkpointPosition, prunedPosition));
+        });
     }
 
     private OperationPage scanExtents(OperationQuery query, List<Extent> extents) throws IOException {

@@ -4,7 +4,6 @@ import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.protocol.Identity;
-import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.Skus;
@@ -13,7 +12,6 @@ import com.valmere.escrow.protocol.block.Block;
 import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,9 +35,6 @@ public final class OperationScanner {
 
     /** Each holds the decompressed columns of one block, a few MB. */
     private static final int MAX_SUSPENDED_SCAN_COUNT = 8;
-
-    /** A connected store refuses a void once the sale's outcome has expired, which takes at most this long. */
-    private static final long MAX_VOID_DELAY_MS = Duration.ofDays(8).toMillis();
 
     /** {@code hasMore} tells whether the extents hold an operation beyond the page. */
     public record OperationPage(List<RecordedOperation> operations, boolean hasMore) {}
@@ -128,7 +123,28 @@ public final class OperationScanner {
         }
     }
 
-    /** Returns the void of {@code sale} as the only element, or an empty list. */
+    /**
+     * Returns the end of the last pruned extent that starts before {@code lastPosition}, or 0. It need not be the first extent:
+     * a node that was behind appends its peer's pruned block to its own files. Call it after the read, which a prune may
+     * overtake.
+     */
+    public long findPrunedPosition(List<Extent> extents, long lastPosition) throws IOException {
+        long prunedPosition = 0;
+        for (Extent extent : extents) {
+            if (extent.afterPosition() >= lastPosition) {
+                break;
+            }
+            if (storage.readHeader(extent).getIsPruned()) {
+                prunedPosition = extent.lastPosition();
+            }
+        }
+        return prunedPosition;
+    }
+
+    /**
+     * Returns the void of {@code sale} as the only element, or an empty list. Recorded times cannot bound the search: a
+     * sale's outcome does not age while its store is switched off, and a salvage appends voids of any age.
+     */
     List<RecordedOperation> findVoid(List<Extent> extents, RecordedOperation sale) throws IOException {
         Operation expected = new Operation.VoidSale(sale.request().identity());
         for (Extent extent : extents) {
@@ -139,9 +155,6 @@ public final class OperationScanner {
             for (RecordedOperation later = decoder.readNext(); later != null; later = decoder.readNext()) {
                 if (later.request().operation().equals(expected)) {
                     return List.of(later);
-                }
-                if (later.mode() == Mode.CONNECTED && later.recordedAtMs() - sale.recordedAtMs() > MAX_VOID_DELAY_MS) {
-                    return List.of();
                 }
             }
         }
