@@ -34,6 +34,28 @@ class SettlementTest {
     }
 
     @Test
+    void aStoreThatVoidedItsSaleIsNotCompensatedForAnotherStoresOverrun() {
+        chain.cutStore(second);
+        chain.cutStore(third);
+        chain.adjustStock(key, -30, "damage");
+        chain.runUntilConverged();
+        assertThat(third.spend(key, 5)).isTrue();
+        assertThat(second.spend(key, 5)).isTrue();
+        second.credit(key, 5, true);
+        second.beginRecovery();
+        chain.mergeReport(second.createReport(Integer.MAX_VALUE));
+        third.beginRecovery();
+        chain.mergeReport(third.createReport(Integer.MAX_VALUE));
+
+        chain.healStore(second);
+        chain.healStore(third);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getStore, Compensation::getQuantity)
+                .containsExactly(tuple(3, 5L));
+    }
+
+    @Test
     void aReclaimedSliceThatWasNotSoldIsNoOverrun() {
         oversellItem(0);
 

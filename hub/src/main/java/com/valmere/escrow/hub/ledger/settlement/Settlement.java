@@ -74,11 +74,11 @@ public final class Settlement {
         }
     }
 
-    /** Adds to the store's latest claim on the key, if it has one. */
+    /** Adds to the store's latest claim on the key, if it has one. A negative {@code quantity} lowers it, at most to 0. */
     void addSpending(long key, Session session, long quantity) {
         for (Claim claim : claimsByKey.getOrDefault(key, List.of()).reversed()) {
             if (claim.session.equals(session)) {
-                claim.spent = Quantities.add(claim.spent, quantity);
+                claim.spent = Math.max(0, Quantities.add(claim.spent, quantity));
                 return;
             }
         }

@@ -55,7 +55,7 @@ public final class SumApplier {
         return overdrawnKeys;
     }
 
-    /** Passes each key that was debited, and the quantity, once for each report. */
+    /** Passes each key and its net debit, which may be negative, once for each report. */
     void forEachDebit(LongLongBiConsumer consumer) {
         for (int i = 0; i < debits.size(); i += 2) {
             consumer.accept(debits.getLong(i), debits.getLong(i + 1));
@@ -95,14 +95,23 @@ public final class SumApplier {
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
         }
-        if (sum.spent > 0 || sum.overdraft > 0) {
+        long debit = Quantities.add(sum.spent, sum.overdraft) - getOffsettingCredits(sum);
+        if (debit != 0) {
             debits.add(sum.key);
-            debits.add(Quantities.add(sum.spent, sum.overdraft));
+            debits.add(debit);
         }
         if (!escrow.hasFlag(Escrow.Flag.WATCHED) || !isCoveredSale(escrow, sum)) {
             parts.watchedKeys().touchIfNeeded(escrow);
         }
         return received;
+    }
+
+    /**
+     * Returns the credits, such as voids, that lower the store's share of an overrun. Those up to the overdraft do not,
+     * because a rebuild stages the spending that it has already applied as an overdraft with an equal credit.
+     */
+    private long getOffsettingCredits(KeySum sum) {
+        return parts.counts().settings().isAtLeast(FormatVersion.V3) ? Math.max(0, sum.credited - sum.overdraft) : 0;
     }
 
     /**
