@@ -13,10 +13,11 @@ public final class HubApi {
     private HubApi() {}
 
     public static void registerRoutes(
-            Routes routes,
+            Routes nodeRoutes,
             NodeContext context,
             LedgerRouter router,
             Supplier<CompletableFuture<Int2LongMap>> archivedPositions) {
+        Routes routes = new PageAdmission(context.loop(), nodeRoutes);
         Shards shards = new Shards(router, context.shardCount());
         Propagation propagation = new Propagation(context, shards, router);
         propagation.registerRoutes(routes);
