@@ -26,8 +26,8 @@ final class PageServer {
     /** 1.5 Gbit/s for all nodes of a hub together, which sends 12 million consecutive accounts to 600 stores in 25 s. */
     private static final long HUB_BYTES_PER_MS = 187_500;
 
-    /** 256 kbit/s. */
-    private static final int SLOWEST_LINK_BYTES_PER_MS = 32;
+    /** 32 kbit/s. */
+    private static final int SLOWEST_LINK_BYTES_PER_MS = 4;
 
     private record Answer(PageRequest request, long latestArrivalTimeMs) {}
 
@@ -87,7 +87,8 @@ final class PageServer {
         budget.runWhenAllowed(client, () -> {
             int sizeBytes = sendPages(client, request);
             budget.chargeBytes(sizeBytes);
-            long transitTimeMs = sizeBytes / SLOWEST_LINK_BYTES_PER_MS;
+            // After the first part, which ends with a whole page, the client waits for the others without a request.
+            long transitTimeMs = Math.min(sizeBytes, 2 * MESSAGE_SIZE_BYTES) / SLOWEST_LINK_BYTES_PER_MS;
             lastAnswerByStoreNode.put(client, new Answer(request, context.loop().getMonotonicTimeMs() + transitTimeMs));
         });
     }

@@ -29,6 +29,9 @@ public final class Subscription {
     /** How long a store lets changes accumulate at its gateway, which bounds its nodes' wake-ups and writes. */
     public static final long STORE_LINK_PAUSE_MS = 1_000;
 
+    /** A part needs this long at 9 kbit/s. */
+    private static final long MAX_PART_TIMEOUT_MS = 30_000;
+
     /** The parts of one response. Further ones are dropped, which bounds the memory while a disk hangs. */
     private static final int MAX_WAITING_MESSAGE_COUNT = 8;
 
@@ -42,6 +45,7 @@ public final class Subscription {
     private final Supplier<Sources> sources;
     private final TaskQueue messageWrites = new TaskQueue(1);
     private EventLoop.Timer timer;
+    private long lastPartTimeMs;
 
     Subscription(
             NodeContext context, AllowanceReplica replica, int firstShard, int lastShard, Supplier<Sources> sources) {
@@ -50,6 +54,7 @@ public final class Subscription {
         this.firstShard = firstShard;
         this.lastShard = lastShard;
         this.sources = sources;
+        this.lastPartTimeMs = context.loop().getMonotonicTimeMs() - MAX_PART_TIMEOUT_MS;
         this.timer = context.loop().schedule(0, this::requestFromAllSources);
     }
 
@@ -76,11 +81,18 @@ public final class Subscription {
         if (pagesByShard.isEmpty()) {
             return;
         }
+        long nowMs = context.loop().getMonotonicTimeMs();
+        long partTimeoutMs = Math.min(RETRY_INTERVAL_MS + 3 * (nowMs - lastPartTimeMs), MAX_PART_TIMEOUT_MS);
+        lastPartTimeMs = nowMs;
+        // A request between two parts would queue the rest of the response again, so even a duplicate postpones it.
+        if (response.getIsContinued()) {
+            setTimer(partTimeoutMs, this::requestFromAllSources);
+        }
         messageWrites
                 .submitUnlessFull(MAX_WAITING_MESSAGE_COUNT, () -> appendPages(pagesByShard))
                 .thenAccept(hasAdvanced -> {
                     if (hasAdvanced && response.getIsContinued()) {
-                        setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
+                        setTimer(partTimeoutMs, this::requestFromAllSources);
                     } else if (hasAdvanced) {
                         replica.answerLongPolls();
                         requestNextPages(server, response.getHasMore());

@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two hubs publish one history in different batches, and a store's leader and follower fetch it. */
 class AllowanceReplicaTest {
@@ -217,14 +218,16 @@ class AllowanceReplicaTest {
         }
     }
 
-    @Test
-    void aSlowLinkCarriesEachPageOnce() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {40_000, 8_000, 4_000})
+    void aSlowLinkCarriesEachPageOnce(int bytesPerSecond) throws IOException {
         startChain(1, 100_000);
         awaitCurrentIndex(LEADER);
         simulator
                 .getNetwork()
-                .setConditions((sender, _) ->
-                        HUBS.contains(sender) ? LinkConditions.LOCAL.withBytesPerSecond(40_000) : LinkConditions.LOCAL);
+                .setConditions((sender, _) -> HUBS.contains(sender)
+                        ? LinkConditions.LOCAL.withBytesPerSecond(bytesPerSecond)
+                        : LinkConditions.LOCAL);
         AtomicLong sentSizeBytes = countBytesFromHubs();
 
         changeAllowances(accountKeys);

@@ -32,6 +32,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     /** A hub cannot dial a replacement, so it can wait for the store's next report instead of pinging after each answer. */
     private static final long STORE_PING_DELAY_MS = 1_500;
 
+    /** Below 150 kbit/s, one frame takes longer than its sender waits for input before it dials a replacement. */
+    private static final long PARTIAL_FRAME_ACK_INTERVAL_MS = 250;
+
     private final NettyEventLoop loop;
     private final Peer peer;
     private final Channel channel;
@@ -45,6 +48,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     private boolean isAckDue;
     private int receivedBytes;
     private int acknowledgedBytes;
+    /** When input that completes no frame is next acknowledged. No ACK may precede HELLO. */
+    private long partialFrameAckTimeMs = Long.MAX_VALUE;
 
     /** Takes over {@code channel}, whose TLS handshake has succeeded. */
     Connection(NettyEventLoop loop, Peer peer, Channel channel, X509Certificate certificate, boolean isDialer) {
@@ -91,17 +96,20 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
         if (!isDialer) {
             sendHello();
         }
+        postponePartialFrameAck();
         peer.addConnection(this);
     }
 
     @Override
     public void handlePing() {
+        postponePartialFrameAck();
         isAckDue = true;
         requestFlush();
     }
 
     @Override
     public void handleAck(int peerReceivedBytes) {
+        postponePartialFrameAck();
         window.recordAck(peerReceivedBytes, loop.getMonotonicTimeMs());
         requestFlush();
     }
@@ -109,6 +117,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     /** Regular chunks are acknowledged too, so that a long message on a slow link does not look like a stall. */
     @Override
     public void handleChunk(int sizeBytes) {
+        postponePartialFrameAck();
         receivedBytes += sizeBytes;
         if (receivedBytes - acknowledgedBytes >= FrameType.MAX_PAYLOAD_SIZE_BYTES) {
             handlePing();
@@ -152,6 +161,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     public void channelReadComplete(ChannelHandlerContext context) {
         if (channel.isActive()) {
             stallDetector.recordInput();
+            if (loop.getMonotonicTimeMs() >= partialFrameAckTimeMs) {
+                handlePing();
+            }
         }
     }
 
@@ -171,6 +183,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements FrameDeco
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         close(cause.toString());
+    }
+
+    private void postponePartialFrameAck() {
+        partialFrameAckTimeMs = loop.getMonotonicTimeMs() + PARTIAL_FRAME_ACK_INTERVAL_MS;
     }
 
     private void sendHello() {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -181,6 +182,31 @@ class PeerNetworkTest {
 
             waitUntil(() -> isQuietForOneSecond(proxy));
             assertThat(store.testLoop.getMetric(REACHABLE_PEERS)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void answersWhileASlowLinkDeliversOneFrame() throws Exception {
+        TestNode hub = new TestNode(HUB);
+        TestNode store = new TestNode(STORE);
+        try (TestProxy proxy = new TestProxy(hub.address)) {
+            store.addresses.put(HUB, proxy.address);
+            store.deliver(hub, Channel.SESSION, "dial");
+            waitUntil(() -> isQuietForOneSecond(proxy));
+            int messageCount = hub.messages.size();
+            long responseBytes = proxy.responseBytesByConnection.values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+            Set<Integer> connections = Set.copyOf(proxy.responseBytesByConnection.keySet());
+            proxy.limitRate(500);
+
+            store.send(HUB, Channel.ARCHIVE, "x".repeat(FrameType.MAX_PAYLOAD_SIZE_BYTES));
+
+            waitUntil(() -> connections.stream()
+                            .mapToLong(proxy.responseBytesByConnection::get)
+                            .sum()
+                    > responseBytes);
+            assertThat(hub.messages).hasSize(messageCount);
         }
     }
 

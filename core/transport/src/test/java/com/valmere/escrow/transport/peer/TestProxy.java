@@ -3,10 +3,15 @@ package com.valmere.escrow.transport.peer;
 import com.valmere.escrow.transport.Address;
 import com.valmere.escrow.transport.TestLoop;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,8 +21,11 @@ final class TestProxy implements AutoCloseable {
     final AtomicLong forwardedBytes = new AtomicLong();
     final AtomicInteger connectionCount = new AtomicInteger();
 
+    final Map<Integer, Long> responseBytesByConnection = new ConcurrentHashMap<>();
+
     private final TestLoop testLoop = new TestLoop();
     private volatile int maxSilencedConnection;
+    private volatile int bytesPerSecond;
 
     TestProxy(Address target) throws IOException {
         address = testLoop.listen(client -> {
@@ -26,11 +34,16 @@ final class TestProxy implements AutoCloseable {
             testLoop.loop
                     .getSockets()
                     .connect(target.resolve(), server -> {
-                        client.pipeline().addLast(createForwarder(connection, server));
-                        server.pipeline().addLast(createForwarder(connection, client));
+                        client.pipeline().addLast(createForwarder(connection, server, false));
+                        server.pipeline().addLast(createForwarder(connection, client, true));
                     })
                     .addListener(_ -> client.config().setAutoRead(true));
         });
+    }
+
+    /** Limits the rate of each direction of each connection. */
+    void limitRate(int newBytesPerSecond) {
+        bytesPerSecond = newBytesPerSecond;
     }
 
     void cut() {
@@ -46,8 +59,11 @@ final class TestProxy implements AutoCloseable {
         testLoop.close();
     }
 
-    private ChannelInboundHandlerAdapter createForwarder(int connection, Channel destination) {
+    private ChannelInboundHandlerAdapter createForwarder(int connection, Channel destination, boolean isResponse) {
         return new ChannelInboundHandlerAdapter() {
+            private final Queue<ByteBuf> segments = new ArrayDeque<>();
+            private long drainTimeMs;
+
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
                 ByteBuf bytes = (ByteBuf) message;
@@ -55,8 +71,25 @@ final class TestProxy implements AutoCloseable {
                     bytes.release();
                 } else {
                     forwardedBytes.addAndGet(bytes.readableBytes());
-                    destination.writeAndFlush(bytes);
+                    responseBytesByConnection.merge(connection, isResponse ? bytes.readableBytes() : 0L, Long::sum);
+                    if (bytesPerSecond == 0) {
+                        destination.writeAndFlush(bytes);
+                    } else {
+                        scheduleSegments(bytes);
+                    }
                 }
+            }
+
+            private void scheduleSegments(ByteBuf bytes) {
+                long nowMs = testLoop.loop.getMonotonicTimeMs();
+                while (bytes.isReadable()) {
+                    ByteBuf segment = Unpooled.copiedBuffer(bytes.readSlice(Math.min(bytes.readableBytes(), 128)));
+                    drainTimeMs = Math.max(drainTimeMs, nowMs)
+                            + Math.ceilDiv(1_000 * segment.readableBytes(), bytesPerSecond);
+                    segments.add(segment);
+                    testLoop.loop.schedule(drainTimeMs - nowMs, () -> destination.writeAndFlush(segments.remove()));
+                }
+                bytes.release();
             }
 
             @Override

@@ -8,6 +8,7 @@ import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.Rpc;
 import com.valmere.escrow.runtime.UnavailableException;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,10 @@ final class FetchWindow {
     private static final long MIN_BURST_WAIT_MS = 20;
     private static final long IDLE_TIMEOUT_MS = 500;
     private static final long BASE_TIMEOUT_MS = 3_000;
+    /** The largest block needs this long at 28 kbit/s. */
+    private static final long MAX_TIMEOUT_MS = 3_600_000;
+
+    private static final int MAX_BACKOFF_COUNT = 4_096;
 
     private record Request(Fetch fetch, int expectedSizeBytes, CompletableFuture<Chunk> result) {}
 
@@ -42,6 +47,12 @@ final class FetchWindow {
     private final Queue<Request> firstChunkRequests = new ArrayDeque<>();
 
     private final Queue<Request> otherRequests = new ArrayDeque<>();
+    /**
+     * The doubled timeout of each fetch whose last attempt timed out, oldest first. It is kept per fetch, because the
+     * round trip of a small block says nothing about that of a large one.
+     */
+    private final Object2LongLinkedOpenHashMap<Fetch> backoffMsByFetch = new Object2LongLinkedOpenHashMap<>();
+
     private long windowBytes = INITIAL_WINDOW_BYTES;
     private long inFlightBytes;
     private long minRoundTripMs = Long.MAX_VALUE;
@@ -89,12 +100,13 @@ final class FetchWindow {
         lastSendTimeMs = sendTimeMs;
         // A first chunk may be short, or be sent late because its block has to be encoded.
         burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
-        long timeoutMs = BASE_TIMEOUT_MS + 3 * lastRoundTripMs;
+        long timeoutMs = Math.max(BASE_TIMEOUT_MS + 3 * lastRoundTripMs, backoffMsByFetch.getLong(request.fetch()));
         rpc.call(source, ArchiveRequest.newBuilder().setFetch(request.fetch()).build(), timeoutMs)
                 .whenComplete((response, failure) -> {
                     inFlightBytes -= request.expectedSizeBytes();
                     long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;
                     if (failure == null) {
+                        backoffMsByFetch.removeLong(request.fetch());
                         adjustWindow(
                                 request.expectedSizeBytes(),
                                 flightSizeBytes,
@@ -103,6 +115,7 @@ final class FetchWindow {
                         request.result().complete(response.getChunk());
                     } else {
                         if (elapsedMs >= timeoutMs) {
+                            doubleTimeout(request.fetch(), timeoutMs);
                             resetAfterTimeout();
                         }
                         request.result().completeExceptionally(failure);
@@ -175,7 +188,14 @@ final class FetchWindow {
         isSlowStart = true;
     }
 
-    /** The node is down or cut off, so the queued requests fail now and their blocks can come from another node. */
+    private void doubleTimeout(Fetch fetch, long timeoutMs) {
+        backoffMsByFetch.putAndMoveToLast(fetch, Math.min(2 * timeoutMs, MAX_TIMEOUT_MS));
+        if (backoffMsByFetch.size() > MAX_BACKOFF_COUNT) {
+            backoffMsByFetch.removeFirstLong();
+        }
+    }
+
+    /** The node may be down or cut off, so the queued requests fail now and their blocks can come from another node. */
     private void resetAfterTimeout() {
         restartMeasurement(MIN_WINDOW_BYTES);
         List<Request> queuedRequests = new ArrayList<>(firstChunkRequests);

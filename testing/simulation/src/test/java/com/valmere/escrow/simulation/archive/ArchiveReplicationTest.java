@@ -232,6 +232,34 @@ class ArchiveReplicationTest {
         assertThat(cluster.confirmedPositions[1]).isEqualTo(80_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 256, 64})
+    void replicatesBlocksThatTakeLongerThanTheInitialTimeout(int rateKbit) {
+        getNetwork()
+                .setConditions((sender, recipient) -> sender.replica() != 3 && recipient.replica() == 3
+                        ? LinkConditions.LOCAL.withBytesPerSecond(rateKbit * 125L)
+                        : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(80_000);
+
+        cluster.simulator.runUntil(() -> cluster.getArchivedPosition(3, 1) == 80_000, 150_000_000 / rateKbit);
+
+        cluster.assertCompleteHistory(3, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32, 16})
+    void uploadsChunksThatTakeLongerThanTheInitialTimeout(int rateKbit) {
+        getNetwork()
+                .setConditions((sender, recipient) -> isStoreLink(sender, recipient)
+                        ? LinkConditions.LOCAL.withBytesPerSecond(rateKbit * 125L)
+                        : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(10_000);
+
+        cluster.simulator.runUntil(() -> cluster.confirmedPositions[1] == 10_000, 10_000_000 / rateKbit);
+
+        cluster.assertCompleteHistory(1, 1);
+    }
+
     @Test
     void refillsAnEmptyNodeAndAnOldNodeFromAPeer() {
         cluster.getLog(1).appendEvents(10_000);
