@@ -112,7 +112,7 @@ public final class StoreNode implements Node {
         StoreNode node = new StoreNode(context, replicaFactory, homeHub, hasher, settings);
         Gateways gateways = node.linkResources.gateways();
         context.network().subscribe(Channel.SESSION, node::handleHubMessage);
-        context.network().subscribe(Channel.SESSION_BULK, node::handleHubMessage);
+        context.network().subscribe(Channel.SESSION_BULK, node::handleBulkHubMessage);
         context.network().addDisconnectListener(gateways::handleDisconnect);
         node.linkResources.relay().start(node::handleReplies);
         node.uplinkMonitor.start();
@@ -229,6 +229,11 @@ public final class StoreNode implements Node {
     private long getBacklogStartPosition() {
         return Math.max(
                 getState().getArchivedPosition(), getState().getRestartPoint().getPosition());
+    }
+
+    private void handleBulkHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {
+        uploader.handleBulkDirectives();
+        handleHubMessage(gateway, payload);
     }
 
     private void handleHubMessage(NodeId gateway, ByteString payload) throws InvalidProtocolBufferException {

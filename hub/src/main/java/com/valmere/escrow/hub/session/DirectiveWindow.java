@@ -15,12 +15,16 @@ final class DirectiveWindow {
     /** Bounds the wait of a recall for a store that never confirms a marker. A full window needs this at 256 kbit/s. */
     static final long MAX_TRANSIT_TIME_MS = 35_000;
 
+    /** Admits one directive. */
+    private static final int MIN_CONGESTION_WINDOW_BYTES = 1;
+
     /** @param bulkMarker 0 unless the batch was sent in a bulk reply */
     private record Batch(long lastDirective, int sizeBytes, long bulkMarker) {}
 
     private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
     private final IntConsumer sizeChangeListener;
     private int unappliedSizeBytes;
+    private int congestionWindowBytes = Integer.MAX_VALUE;
     private long epoch = -1;
     private long appliedDirective;
     private long reportedDirective;
@@ -51,7 +55,9 @@ final class DirectiveWindow {
             appliedDirective = session.getAppliedDirective();
             sentDirective = Math.max(sentDirective, appliedDirective);
             while (!unappliedBatches.isEmpty() && unappliedBatches.element().lastDirective() <= appliedDirective) {
-                addUnappliedBytes(-unappliedBatches.remove().sizeBytes());
+                int sizeBytes = unappliedBatches.remove().sizeBytes();
+                addUnappliedBytes(-sizeBytes);
+                congestionWindowBytes = Math.clamp((long) congestionWindowBytes + sizeBytes, 0, Integer.MAX_VALUE);
             }
             restartTimers(nowMs);
         }
@@ -115,8 +121,15 @@ final class DirectiveWindow {
         return markerSendTimeMs;
     }
 
-    /** Treats every unapplied directive as lost, so that it is sent again. */
+    /**
+     * Treats every unapplied directive as lost, so that it is sent again. Bulk replies in transit may still be queued
+     * at a gateway, so the congestion window then restarts at one directive, and grows by the bytes that the store applies.
+     * Otherwise each new epoch or route would queue a full window, faster than a slow link drains it.
+     */
     void rewind(long nowMs) {
+        if (isNewestBatchInTransit()) {
+            congestionWindowBytes = MIN_CONGESTION_WINDOW_BYTES;
+        }
         earlierStallMs = getStallMs(nowMs);
         sentDirective = appliedDirective;
         unappliedBatches.clear();
@@ -135,6 +148,11 @@ final class DirectiveWindow {
 
     long getSentDirective() {
         return sentDirective;
+    }
+
+    /** Returns {@code maxSizeBytes}, or the congestion window if that is smaller. */
+    int limitToCongestionWindow(int maxSizeBytes) {
+        return Math.min(maxSizeBytes, congestionWindowBytes);
     }
 
     int getUnappliedSizeBytes() {

@@ -209,9 +209,10 @@ final class ReplySender {
     /** A grant is applied after the directives before it, so those get a larger share of the store's link. */
     private int getWindowSizeBytes(StoreLink link) {
         boolean isUrgent = link.isBorrowing(context.loop().getMonotonicTimeMs());
-        return isUrgent && link.acceptsBulkReplies() && isWithinLimits()
-                ? Math.max(windowSizeBytes, STORE_WINDOW_SIZE_BYTES / 2)
-                : windowSizeBytes;
+        return link.window.limitToCongestionWindow(
+                isUrgent && link.acceptsBulkReplies() && isWithinLimits()
+                        ? Math.max(windowSizeBytes, STORE_WINDOW_SIZE_BYTES / 2)
+                        : windowSizeBytes);
     }
 
     private Reply.Builder createReply(StoreLink link, int maxDirectiveBytes) {
@@ -222,7 +223,8 @@ final class ReplySender {
         Reply.Builder reply = ledger.createReply(link.store, link.window.getSentDirective(), maxDirectiveBytes);
         RestartPointPager.limitRestartPoint(reply, answeredReport);
         // Only an acknowledgement reopens the window.
-        if (reply.getDirectivesCount() > 0 && getFlightSizeBytes(link, reply) > windowSizeBytes / 2) {
+        if (reply.getDirectivesCount() > 0
+                && getFlightSizeBytes(link, reply) > link.window.limitToCongestionWindow(windowSizeBytes) / 2) {
             reply.clearAwaitedDirective();
         }
         return reply;

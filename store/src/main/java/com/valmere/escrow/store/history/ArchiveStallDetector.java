@@ -28,6 +28,11 @@ final class ArchiveStallDetector {
         hasHubMessage = true;
     }
 
+    /** Fetches wait behind bulk directives on the store's link, so their delay is no stall of the gateway. */
+    void recordBulkDirectives() {
+        stalledMs = 0;
+    }
+
     /** A repeated fetch is no progress: a gateway that cannot write fetches the same block indefinitely. */
     void recordFetch(Fetch fetch) {
         if (furthestFetch == null || FETCH_ORDER.compare(fetch, furthestFetch) > 0) {

@@ -113,6 +113,10 @@ public final class HistoryUploader {
         }
     }
 
+    public void handleBulkDirectives() {
+        stallDetector.recordBulkDirectives();
+    }
+
     private void handleTick() {
         if (source.getLastPosition() > archivedPosition) {
             stallDetector.recordWait(ANNOUNCE_INTERVAL_MS);

@@ -63,6 +63,29 @@ class SlowLinkTest extends ChainFixture {
     }
 
     @Test
+    void newEpochsDoNotQueueAFullWindowEach() {
+        slowDownLink(256, 40);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
+        simulator.runFor(6_000);
+        RandomGenerator random = simulator.createRandom();
+        for (int batchIndex = 0; batchIndex < 5; batchIndex++) {
+            callHub("POST", "/v1/imports/products", Map.of("rows", createBarcodeRows(random)));
+        }
+        for (int flap = 0; flap < 8; flap++) {
+            cut.heal();
+            simulator.runFor(1_500);
+            cut = simulator.getNetwork().isolate(node -> isStore(node, 1));
+            simulator.runFor(4_000);
+        }
+        cut.heal();
+
+        simulator.runFor(60_000);
+
+        assertThat(replies.stream().map(Reply::getEpoch).distinct()).hasSizeGreaterThan(4);
+        assertThat(countItems()).isEqualTo(100_000 + createLines(1).size());
+    }
+
+    @Test
     void aLostBulkReplyIsRepeatedInTheSameEpoch() {
         SimulatedNetwork.Cut loss =
                 simulator.getNetwork().addFilter((_, _, channel, _) -> channel != Channel.SESSION_BULK);
@@ -112,10 +135,7 @@ class SlowLinkTest extends ChainFixture {
         slowDownLink(3_000, 20);
         RandomGenerator random = simulator.createRandom();
         for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
-            List<?> rows = random.longs(20_000, 1_000_000_000_000L, 10_000_000_000_000L)
-                    .mapToObj(number -> Map.of(
-                            "sku", Long.toString(number), "name", "", "unit", "each", "stock", 0, "verbatim", true))
-                    .toList();
+            List<?> rows = createBarcodeRows(random);
             simulator
                     .getHost(HUB_NODES.getFirst())
                     .sendRequest(
@@ -130,6 +150,13 @@ class SlowLinkTest extends ChainFixture {
 
         assertThat(receipt.required("mode").asString()).isEqualTo("connected");
         assertThat(countItems()).isBetween(10_000, 150_000);
+    }
+
+    private static List<?> createBarcodeRows(RandomGenerator random) {
+        return random.longs(20_000, 1_000_000_000_000L, 10_000_000_000_000L)
+                .mapToObj(number ->
+                        Map.of("sku", Long.toString(number), "name", "", "unit", "each", "stock", 0, "verbatim", true))
+                .toList();
     }
 
     private void slowDownLink(int rateKbit, int roundTripMs) {
