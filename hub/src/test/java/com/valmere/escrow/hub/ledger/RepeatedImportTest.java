@@ -46,6 +46,18 @@ class RepeatedImportTest {
     }
 
     @Test
+    void aRowWithAnotherUnitIsSkippedAndNotRefused() {
+        putItem(PutItem.newBuilder().setUnit(Unit.UNIT_GRAM));
+
+        CommandResult result = importRow(Unit.UNIT_EACH, 5);
+
+        assertThat(result.getStatus()).isEqualTo(Status.STATUS_OK);
+        assertThat(result.getDifferingCount()).isEqualTo(1);
+        assertThat(chain.getItem(KEY).getBalance()).isZero();
+        assertThat(chain.getItem(KEY).getUnit()).isEqualTo(Unit.UNIT_GRAM);
+    }
+
+    @Test
     void aRecreatedItemTakesItsImportRow() {
         putItem(PutItem.newBuilder());
 

@@ -36,9 +36,14 @@ public record ItemCommands(
 
     /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
+        // From version 3, a row with another unit is skipped: a refusal would leave the import's other commands
+        // applied.
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
-            if (item != null && acceptsImportRow(item) && !canTakeUnit(item, row.getUnit())) {
+            if (!settings.isAtLeast(FormatVersion.V3)
+                    && item != null
+                    && acceptsImportRow(item)
+                    && !canTakeUnit(item, row.getUnit())) {
                 return Results.ofConflict("item " + row.getSku() + " exists with another unit, which cannot change");
             }
         }
@@ -56,7 +61,8 @@ public record ItemCommands(
                         .setName(row.getName())
                         .setUnit(row.getUnit())
                         .build());
-            } else if (!acceptsImportRow(item)) {
+            } else if (!acceptsImportRow(item)
+                    || (settings.isAtLeast(FormatVersion.V3) && !canTakeUnit(item, row.getUnit()))) {
                 updatedCount += updatesNames && updateName(item, row, fencingToken) ? 1 : 0;
                 differingCount += differsFromRow(item, row) ? 1 : 0;
                 continue;
