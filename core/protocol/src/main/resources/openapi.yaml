@@ -2253,6 +2253,9 @@ components:
         blocked: {type: boolean}
         imported: {$ref: '#/components/schemas/Count'}
         adjusted: {type: integer, format: int64, description: The sum of the feed's adjustments.}
+        at_risk:
+          $ref: '#/components/schemas/Count'
+          description: Only in the list of overcommitted items. What the stores may spend beyond `on_hand`.
     Account:
       type: object
       description: '`balance - debt` is all points credited less all points spent.'

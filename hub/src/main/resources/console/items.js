@@ -18,6 +18,7 @@ import {setContent} from './patch.js';
 
 /** @typedef {import('./api.js').Item} Item */
 /** @typedef {import('./api.js').Slice} Slice */
+/** @typedef {Item & {at_risk: number}} OvercommittedItem */
 
 const RATE_WINDOW_MS = 60_000;
 
@@ -139,17 +140,15 @@ function renderItem(item, slices) {
 
 /** @param {import('./api.js').LedgerReader} reader */
 export async function refreshStockAtRisk(reader) {
-  /** @type {{items: Item[], next: ?string}} */
+  /** @type {{items: OvercommittedItem[], next: ?string}} */
   const {items, next} = await reader.read('/v1/overcommitted-items');
-  /** @param {Item} item */
-  const getUnitsAtRisk = (item) => Math.max(0, item.held - item.on_hand);
-  items.sort((first, second) => getUnitsAtRisk(second) - getUnitsAtRisk(first));
-  /** @type {import('./dom.js').Column<Item>[]} */
+  items.sort((first, second) => second.at_risk - first.at_risk);
+  /** @type {import('./dom.js').Column<OvercommittedItem>[]} */
   const columns = [
     ...ITEM_COLUMNS,
     {title: 'On hand', getCell: (item) => formatQuantity(item.on_hand, item.unit), isNumber: true},
     {title: 'Held', getCell: (item) => formatQuantity(item.held, item.unit), isNumber: true},
-    {title: 'At risk', getCell: (item) => formatQuantity(getUnitsAtRisk(item), item.unit), isNumber: true},
+    {title: 'At risk', getCell: (item) => formatQuantity(item.at_risk, item.unit), isNumber: true},
   ];
   const table = createTable(items, 'Every slice is backed by stock.', columns, (item) => item.sku);
   const omission = createElement('p', 'note', `Only ${formatNumber(items.length)} of the items at risk were ranked.`);

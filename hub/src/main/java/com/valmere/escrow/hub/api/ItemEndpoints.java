@@ -1,5 +1,6 @@
 package com.valmere.escrow.hub.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
@@ -27,6 +28,7 @@ import com.valmere.escrow.runtime.http.Routes;
 import com.valmere.escrow.runtime.http.Routes.Access;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, creates, blocks and adjusts items. */
@@ -50,6 +52,14 @@ final class ItemEndpoints {
     record ItemSlices(
             String sku, List<Slice> slices, @Nullable Integer next) {}
 
+    record OvercommittedItem(@JsonUnwrapped ItemDocument item, long atRisk) {
+        /** A leader of release 0.2.0 does not send the quantity, of which all slices less the stock are an upper bound. */
+        static OvercommittedItem of(ItemView view) {
+            ItemDocument item = ItemDocument.of(view);
+            return new OvercommittedItem(item, view.hasAtRisk() ? view.getAtRisk() : item.held() - item.onHand());
+        }
+    }
+
     record AdjustmentReceipt(String sku, long quantity, String reason) {}
 
     private final NodeContext context;
@@ -70,13 +80,13 @@ final class ItemEndpoints {
                 "/v1/items",
                 Access.READ,
                 QueryParameters.PAGE,
-                request -> listItems(request, LedgerQuery.Builder::setListItems));
+                request -> listItems(request, LedgerQuery.Builder::setListItems, ItemDocument::of));
         routes.add(
                 "GET",
                 "/v1/overcommitted-items",
                 Access.READ,
                 QueryParameters.PAGE,
-                request -> listItems(request, LedgerQuery.Builder::setListOvercommittedItems));
+                request -> listItems(request, LedgerQuery.Builder::setListOvercommittedItems, OvercommittedItem::of));
         routes.add(
                 "GET",
                 "/v1/items/{sku}",
@@ -97,9 +107,10 @@ final class ItemEndpoints {
         return ApiValues.parseEnum(Unit.class, "UNIT_", json.readChoice("each", "gram"));
     }
 
-    private CompletableFuture<HttpResponse> listItems(HttpRequest request, Pages.QueryKind queryKind) {
+    private CompletableFuture<HttpResponse> listItems(
+            HttpRequest request, Pages.QueryKind queryKind, Function<ItemView, Object> toDocument) {
         return pages.readKeys(request, queryKind, QueryResult::getItemsList)
-                .thenApply(page -> page.toResponse("items", ItemDocument::of));
+                .thenApply(page -> page.toResponse("items", toDocument));
     }
 
     private CompletableFuture<String> resolveSku(HttpRequest request) {

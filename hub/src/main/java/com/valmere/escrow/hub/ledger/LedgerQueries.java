@@ -171,7 +171,11 @@ final class LedgerQueries {
         }
         LongStream indexes = shard.overcommittedItems.getIndexes().get(firstIndex, endIndex).stream()
                 .mapToLong(offset -> (long) firstIndex + offset);
-        listSparseIndexes(page, indexes, index -> addItem(table.getItem(index)));
+        listSparseIndexes(page, indexes, index -> {
+            addItem(table.getItem(index));
+            result.getItemsBuilder(result.getItemsCount() - 1)
+                    .setAtRisk(shard.overcommittedItems.getQuantityAtRisk(index));
+        });
     }
 
     private void listSkus(Page page) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.hub.ScriptedStore;
 import com.valmere.escrow.hub.SimulatedHubs;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.StoreMessage;
 import com.valmere.escrow.runtime.Channel;
@@ -251,6 +252,31 @@ class ConsoleIncidentTest extends ConsoleFixture {
         browser.submitForm("item-form", "other");
 
         browser.waitForText("#item", "No figures of other");
+    }
+
+    @Test
+    void stockAtRiskExcludesTheStandbyPartsOfConnectedStores() {
+        stores.forEach(store -> store.formatVersion = FormatVersion.CURRENT);
+        hubs.simulator.runFor(10_000);
+        hubs.send(
+                "POST", "/v1/imports/products", "{'rows':[{'sku':'kettle','name':'Kettle','unit':'each','stock':0}]}");
+        hubs.send(
+                "POST",
+                "/v1/imports/stock",
+                "{'rows':[{'store':1,'sku':'kettle','stock':35},{'store':2,'sku':'kettle','stock':35}]}");
+        hubs.simulator.runFor(5_000);
+        isolateStores(hubs.simulator, store -> store == 2);
+        hubs.simulator.runFor(10_000);
+        JsonNode slices = hubs.get("/v1/items/kettle/slices").body().get("slices");
+        long exclusive = slices.at("/0/exclusive").asLong();
+        assertThat(slices.at("/0/held").asLong()).isGreaterThan(exclusive);
+
+        openConsole();
+
+        long partitionedHeld = slices.at("/1/held").asLong();
+        long held = slices.at("/0/held").asLong() + partitionedHeld;
+        browser.waitForText(
+                "#risk-table", "Kettle 70 units %d units %d unit".formatted(held, exclusive + partitionedHeld - 70));
     }
 
     private void addFailedCharges() {

@@ -35,7 +35,7 @@ class StandbyTest {
     void spentStandbyNeedsNoCompensationWhileTheChainHasTheUnits() {
         long key = chain.addDeliveredItem(1, 3, 32);
         chain.cutStore(first);
-        assertThat(listOvercommittedItems()).hasSize(1);
+        assertThat(listOvercommittedItems()).extracting(ItemView::getAtRisk).containsExactly(2L);
 
         assertThat(first.spend(key, 7)).isTrue();
         chain.healStore(first);

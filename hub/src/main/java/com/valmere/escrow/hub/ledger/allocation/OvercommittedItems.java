@@ -4,6 +4,8 @@ import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.EscrowTable;
 import com.valmere.escrow.hub.ledger.table.Item;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 
@@ -17,6 +19,7 @@ public final class OvercommittedItems {
     private final EscrowTable table;
     private final Sessions sessions;
     private final BitSet indexes = new BitSet();
+    private final Int2LongMap quantitiesAtRisk = new Int2LongOpenHashMap();
     private int nextIndex;
 
     public OvercommittedItems(EscrowTable table, Sessions sessions) {
@@ -35,10 +38,15 @@ public final class OvercommittedItems {
             Item item = table.getItem(index);
             long slack = Math.max(0, item.getBalance()) - item.getTotalExclusive();
             int storeCount = item.getTotalStandby() > slack ? partitioned.size() : 0;
-            for (int i = 0; i < storeCount && slack >= 0; i++, readCount++) {
+            for (int i = 0; i < storeCount; i++, readCount++) {
                 slack -= item.getStandby(partitioned.get(i));
             }
             indexes.set(index, slack < 0);
+            if (slack < 0) {
+                quantitiesAtRisk.put(index, -slack);
+            } else {
+                quantitiesAtRisk.remove(index);
+            }
         }
         return index;
     }
@@ -46,6 +54,11 @@ public final class OvercommittedItems {
     /** Returns the indexes as of each item's last check. */
     public BitSet getIndexes() {
         return indexes;
+    }
+
+    /** Returns what stores may spend beyond the balance of the item at {@code index}, as of its last check. */
+    public long getQuantityAtRisk(int index) {
+        return quantitiesAtRisk.get(index);
     }
 
     /** Returns the number of items. In a large cut, each call checks only the next part of the catalog. */
