@@ -20,8 +20,8 @@ import picocli.CommandLine.Option;
         description = {
             "Recomputes every balance from the archived history, and compares it with each hub.",
             "With --dir, it also compares each store's slices and stock records with the hubs'.",
-            "Exits 1 on a difference, or if a hub cannot be audited. The chain may keep selling; the slices of a store"
-                    + " that is selling, cut off or stopped are skipped, and the store is named. The last line counts the store nodes that did not answer."
+            "Exits 1 on a difference, if a hub or a store node does not answer, or if a salvage has left uncertain operations."
+                    + " The chain may keep selling; the slices of a store that is selling or cut off are skipped, and the store is named."
         },
         footer = {
             "  escrow audit --dir /tmp/chain",
@@ -52,8 +52,13 @@ final class AuditCommand extends BaseCommand {
     @Option(
             names = "--strict",
             description =
-                    "With --dir: also exit 1 if a store node does not answer, because its log is then not examined.")
+                    "Refuse to run without --dir, because no store's log is then examined.")
     private boolean isStrict;
+
+    @Option(
+            names = "--accept-uncertain",
+            description = "Exit 0 despite uncertain operations, once you have checked their items, accounts and gift cards.")
+    private boolean acceptsUncertain;
 
     @Option(names = "--json", description = "Print the whole report as a JSON object.")
     private boolean isJson;
@@ -67,18 +72,18 @@ final class AuditCommand extends BaseCommand {
             printReport(report);
         }
         switch (report.verdict()) {
-            case PASSED -> {
-                if (isStrict && !report.unexaminedNodes().isEmpty()) {
-                    throw new CommandException(
-                            "the audit could not examine "
-                                    + report.unexaminedNodes().size()
-                                    + " store nodes. Start them, or give their data directories to 'escrow store salvage --from'.");
+            case PASSED -> {}
+            case UNCERTAIN -> {
+                if (!acceptsUncertain) {
+                    throw new CommandException("the audit found no difference, but cannot verify the uncertain operations."
+                            + " Give the destroyed log's disk to the repair command's --from if it is found. Otherwise check"
+                            + " their items, accounts and gift cards, and then add --accept-uncertain.");
                 }
             }
             case DIFFERENT -> throw new CommandException("the audit found differences.");
             case INCOMPLETE ->
                 throw new CommandException(
-                        "the audit found no difference, but is incomplete. Start the stopped hub"
+                        "the audit found no difference, but is incomplete. Start the stopped"
                                 + " nodes, reconnect the stores that it names, and run it again. A destroyed store needs 'escrow store rebuild' or 'escrow store retire --lost'.");
         }
     }
@@ -126,20 +131,10 @@ final class AuditCommand extends BaseCommand {
         printLines("Not verified", report.unverified());
         printLines("Differences", report.differences());
         if (report.isPassed()) {
-            getOutput()
-                    .println("Audit passed: no differences."
-                            + describeUnexaminedNodes(report.unexaminedNodes().size())
-                            + (report.uncertainOperations().isEmpty()
-                                    ? ""
-                                    : " NOT VERIFIED: the effect of the operations listed above."));
+            getOutput().println("Audit passed: no differences.");
+        } else if (report.verdict() == AuditReport.Verdict.UNCERTAIN && acceptsUncertain) {
+            getOutput().println("No differences. NOT VERIFIED: the effect of the operations listed above.");
         }
-    }
-
-    private static String describeUnexaminedNodes(int nodeCount) {
-        return nodeCount == 0
-                ? ""
-                : " NOT VERIFIED: " + nodeCount
-                        + " store nodes did not answer, and may hold operations that the hubs lack.";
     }
 
     private void printLines(String title, List<String> lines) {

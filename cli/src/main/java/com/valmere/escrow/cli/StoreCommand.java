@@ -190,7 +190,11 @@ final class StoreCommand {
                 HubClient hubs = client.createHubClient();
                 // After an earlier run, only the hubs know the store.
                 if (hubs.listStores().stream().noneMatch(known -> known.store() == store)) {
-                    throw new InvalidArgumentException("the chain has no store " + store + ".");
+                    if (!isLost || !client.listRemovedStores().contains(store)) {
+                        throw new InvalidArgumentException("the chain has no store " + store + ".");
+                    }
+                    // The hubs' backup precedes its opening.
+                    hubs.openStore(store);
                 }
                 if (isLost) {
                     try (StoppedDirectories stopped = sources.readNamedDirectories(directory, List.of(store))) {

@@ -1,5 +1,6 @@
 package com.valmere.escrow.cli;
 
+import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
@@ -75,16 +76,18 @@ abstract class StoreRestartCommand extends BaseCommand {
             }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores());
+            List<String> lostRetirements = selection == null ? RemovedStores.describeLostRetirements(client) : List.of();
+            lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
-                requireNoOmissions(diagnoses);
+                requireNoOmissions(diagnoses, lostRetirements);
                 getOutput().println("Nothing to salvage.");
             } else if (isDryRun) {
                 stopped.getLogs()
                         .forEach(log -> printList(
                                 "Damaged in " + log.name() + ":",
                                 log.log().readDoubts().damagedParts()));
-                requireNoOmissions(diagnoses);
+                requireNoOmissions(diagnoses, lostRetirements);
             } else if (isCatalogOnly()) {
                 printList("Recreated without stock:", recoverCatalog(client, restartedStores));
                 getOutput()
@@ -97,13 +100,13 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 StoreRebuildCommand.recordGapAdjustments(client, getOutput());
                 salvage.requireVerifiedLogs();
-                requireNoOmissions(diagnoses);
+                requireNoOmissions(diagnoses, lostRetirements);
                 getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
             }
         }
     }
 
-    private void requireNoOmissions(List<Diagnosis> diagnoses) {
+    private void requireNoOmissions(List<Diagnosis> diagnoses, List<String> lostRetirements) {
         diagnoses.stream()
                 .flatMap(Diagnosis::describeOmissions)
                 .forEach(omission -> getOutput().println("Not examined: " + omission + "."));
@@ -115,6 +118,9 @@ abstract class StoreRestartCommand extends BaseCommand {
             throw new CommandException(
                     "these stores have data that was not examined, and that may hold operations which the hubs lack: "
                             + formatList(stores) + ".");
+        }
+        if (!lostRetirements.isEmpty()) {
+            throw new CommandException(String.join(". ", lostRetirements) + ".");
         }
     }
 

@@ -42,6 +42,15 @@ public final class DeploymentClient implements AutoCloseable {
         return deployment;
     }
 
+    /** Returns the stores that the deployment once had. Their till tokens stay in its secrets. */
+    public List<Integer> listRemovedStores() {
+        List<Integer> openStores = deployment.getStores();
+        return secrets.tokens().keySet().stream()
+                .map(name -> TokenName.parse(name).store())
+                .filter(store -> store != 0 && !openStores.contains(store))
+                .toList();
+    }
+
     public String getAdminToken() {
         return secrets.getToken(TokenName.ADMIN);
     }

@@ -1,5 +1,6 @@
 package com.valmere.escrow.admin.audit;
 
+import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiClient;
@@ -71,7 +72,7 @@ public final class Audit {
             // A store whose position still changes at the third attempt is selling, so further attempts cannot compare
             // it either.
             boolean awaitsStores = slices != null && slices.hasUnsettledNodes() && attempt < 2;
-            boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.isPassed() && !awaitsStores);
+            boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.verdict() != Verdict.INCOMPLETE && !awaitsStores);
             if (isFinal || System.nanoTime() - startNanos >= timeout.toNanos()) {
                 return report;
             }
@@ -126,6 +127,7 @@ public final class Audit {
             uncertainOperations.addAll(listUncertainOperations(new HubClient(hubs)));
             differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
             if (deployment != null) {
+                differences.addAll(RemovedStores.describeLostRetirements(deployment));
                 for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
                     differences.addAll(SalvageChecks.describeFindings(diagnosis));
                     diagnosis.silentNodes().forEach(node -> unexaminedNodes.add(node.toString()));
@@ -134,9 +136,8 @@ public final class Audit {
         } catch (CommandException e) {
             unverified.add("the stores' logs: " + e.getMessage());
         }
-        Verdict verdict = unverified.isEmpty() ? Verdict.PASSED : Verdict.INCOMPLETE;
         return new AuditReport(
-                differences.isEmpty() ? verdict : Verdict.DIFFERENT,
+                selectVerdict(differences, unverified, unexaminedNodes, uncertainOperations),
                 hubAudits.stream().map(HubAudit::withoutSlices).toList(),
                 slices == null ? 0 : slices.getComparedStoreCount(),
                 differences.stream().distinct().toList(),
@@ -144,6 +145,17 @@ public final class Audit {
                 slices == null ? List.of() : slices.describeSkippedNodes(),
                 unexaminedNodes,
                 uncertainOperations);
+    }
+
+    static Verdict selectVerdict(
+            List<String> differences, List<String> unverified, List<String> unexaminedNodes, List<String> uncertainOperations) {
+        if (!differences.isEmpty()) {
+            return Verdict.DIFFERENT;
+        }
+        if (!unverified.isEmpty() || !unexaminedNodes.isEmpty()) {
+            return Verdict.INCOMPLETE;
+        }
+        return uncertainOperations.isEmpty() ? Verdict.PASSED : Verdict.UNCERTAIN;
     }
 
     private static String describeDifference(HubAudit.Difference difference) {

@@ -25,14 +25,17 @@ public record AuditReport(
         List<String> unexaminedNodes,
         List<String> uncertainOperations) {
 
-    /** A store that is selling, cut off or stopped cannot be compared, and does not keep an audit from passing. */
+    /** A store that is selling or cut off has slices that cannot be compared, but does not keep an audit from passing. */
     public enum Verdict {
         @JsonProperty("passed")
         PASSED,
         @JsonProperty("different")
         DIFFERENT,
         @JsonProperty("incomplete")
-        INCOMPLETE
+        INCOMPLETE,
+        /** Only the uncertain operations are unverified, which no further attempt changes. */
+        @JsonProperty("uncertain")
+        UNCERTAIN
     }
 
     public boolean isPassed() {

@@ -106,9 +106,9 @@ class ArchiveTest {
                 .isEqualTo(1);
         List<NodeId> nodes = NodeId.ofStore(1, 1).getGroupMembers();
         chain.getCluster().killNodes(nodes);
-        assertThat(chain.runCommand("audit").requireSuccess())
-                .contains("Logs not examined", "NOT VERIFIED: 3 store nodes");
-        assertThat(chain.runCommand("audit", "--strict").exitCode()).isEqualTo(1);
+        CommandResult audit = chain.runCommand("audit", "--timeout-s", 0);
+        assertThat(audit.exitCode()).isEqualTo(1);
+        assertThat(audit.output()).contains("Logs not examined", "store-1-3").doesNotContain("Audit passed");
         assertThat(chain.runCommand("store", "rebuild", "--store", 1).exitCode())
                 .isEqualTo(1);
         nodes.forEach(node -> TestChain.deleteDirectory(getDataDirectory(chain, node)));
@@ -131,6 +131,27 @@ class ArchiveTest {
                 .singleElement()
                 .satisfies(gap ->
                         assertThat(gap.required("archived_position").asLong()).isEqualTo(firstPosition)));
+        chain.assertCleanAudit();
+    }
+
+    /** A restore from a backup that precedes a retirement leaves the same state: only the deployment lacks the store. */
+    @Test
+    @DedicatedChain
+    void retirementThatTheHubsLackFailsTheAuditAndTheSalvageUntilItIsRepeated(TestChain chain) throws IOException {
+        String sku = chain.createItem(900);
+        chain.partitionStore(1);
+        chain.createTill(1).sellItem(sku, 7);
+        chain.getCluster().stopNodes(NodeId.ofStore(1, 1).getGroupMembers());
+        chain.getCluster().getDirectory().removeStore(1);
+
+        assertThat(List.of(chain.runCommand("audit"), chain.runCommand("store", "salvage")))
+                .allSatisfy(result -> {
+                    assertThat(result.exitCode()).isEqualTo(1);
+                    assertThat(result.output()).contains("store 1 was retired after the hubs' backup");
+                });
+
+        chain.runCommand("store", "retire", "--store", 1, "--lost").requireSuccess();
+        assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(7);
         chain.assertCleanAudit();
     }
 

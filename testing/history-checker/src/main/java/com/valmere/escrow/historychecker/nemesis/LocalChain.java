@@ -119,8 +119,9 @@ public final class LocalChain implements AutoCloseable {
         nodes.forEach(node -> DiskFaults.deleteDirectory(getDataDirectory(node)));
     }
 
+    /** The checker verifies the effect of uncertain operations itself, from the tills' history. */
     public CommandResult runAudit() {
-        return runEscrow("audit");
+        return runEscrow("audit --accept-uncertain");
     }
 
     /** Runs {@code escrow cluster} with the space-separated arguments, and throws if it fails. */
