@@ -118,11 +118,6 @@ public final class KeySumsBuilder {
         addQuantity(key, UNCOUNTED_FOUND, quantity);
     }
 
-    /** Adds a count whose time is unknown. */
-    public void addCount(long key, long stock) {
-        addCount(key, stock, 0);
-    }
-
     /** Sets the item's stock record. Unlike the sums, this depends on the order of the calls. */
     public void addCount(long key, long stock, long recordedAtMs) {
         addObservation(StockObservation.newBuilder()
@@ -133,15 +128,18 @@ public final class KeySumsBuilder {
         setCountedStock(key, stock);
     }
 
-    /** Replaces the item's counts by one of {@code stock}, unless they already lead to that stock record. */
-    public void replaceCounts(long key, long stock) {
+    /** Replaces the item's counts by {@code count}, unless they already lead to its stock record. */
+    public void replaceCounts(StockObservation count) {
+        long key = count.getKey();
+        long stock = count.getQuantity();
         int rowOffset = getOrAddRow(key);
         if (rows.getLong(rowOffset + COUNTED) == 0 || rows.getLong(rowOffset + COUNTED_STOCK) != stock) {
             List<StockObservation> observations = observationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
             observationCount -= observations.size();
             observations.removeIf(StockObservation::getIsCount);
             observationCount += observations.size();
-            addCount(key, stock);
+            addObservation(count.toBuilder());
+            setCountedStock(key, stock);
         }
     }
 

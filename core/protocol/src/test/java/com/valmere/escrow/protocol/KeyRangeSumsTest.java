@@ -14,7 +14,7 @@ class KeyRangeSumsTest {
         for (int partIndex = 0; partIndex < 50; partIndex++) {
             KeySumsBuilder part = new KeySumsBuilder();
             part.addStockChange(random.nextInt(40), -1);
-            part.addCount(random.nextInt(40), random.nextInt(9));
+            part.addCount(random.nextInt(40), random.nextInt(9), 0);
             part.addSpent(Keys.ofGiftCard(random.nextInt(20)), 5);
             expected.addAll(part.build());
             sums = sums.add(part.build(), 7);

@@ -6,12 +6,14 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -31,8 +33,8 @@ final class CountReplay {
                 .forEach(line -> firstTimeMsByItem.mergeLong(line.itemKey(), salvaged.recordedAtMs(), Math::min));
     }
 
-    /** Returns the stock of each item that was counted at or after a salvaged operation on it. */
-    List<Line> computeStock(ArchiveStorage storage, List<Extent> extents) throws IOException {
+    /** Returns a count with the current stock of each item that was counted at or after a salvaged operation on it. */
+    List<StockObservation> computeStock(ArchiveStorage storage, List<Extent> extents) throws IOException {
         if (firstTimeMsByItem.isEmpty()) {
             return List.of();
         }
@@ -43,7 +45,14 @@ final class CountReplay {
             scanner.scanSince(extents, firstTimeMs, this::addLaterChanges);
         }
         return stockByItem.entrySet().stream()
-                .map(stock -> new Line(stock.getKey(), stock.getValue(), Line.NO_PRICE))
+                .map(stock -> StockObservation.newBuilder()
+                        .setKey(stock.getKey())
+                        .setIsCount(true)
+                        .setQuantity(stock.getValue())
+                        .setRecordedAtMs(Objects.requireNonNull(lastCountByItem.get(stock.getKey()))
+                                .recordedAtMs())
+                        .setReplayedSinceMs(firstTimeMsByItem.get(stock.getKey().longValue()))
+                        .build())
                 .toList();
     }
 

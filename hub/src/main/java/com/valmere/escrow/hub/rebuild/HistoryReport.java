@@ -11,6 +11,7 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.Report;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -67,8 +68,8 @@ final class HistoryReport {
         }
     }
 
-    void addCount(List<Line> lines) {
-        forEachItem(lines, 1, keySums::replaceCounts);
+    void addCount(List<StockObservation> counts) {
+        counts.stream().filter(count -> hasStockRecord(count.getKey())).forEach(keySums::replaceCounts);
     }
 
     /** Undoes the sums of an operation that the shard has merged. */

@@ -9,7 +9,6 @@ import com.valmere.escrow.hub.wire.MergeRecord;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedHistory;
 import com.valmere.escrow.hub.wire.RebuildStore;
-import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -18,6 +17,7 @@ import com.valmere.escrow.protocol.block.BlockDecoder;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.RestartPoint;
+import com.valmere.escrow.protocol.wire.StockObservation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +67,7 @@ final class RebuildCommands {
             storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
         }
         reconcilers.forEach(ShardReconciler::removeSupersededOperations);
-        List<Line> stock = counts.computeStock(storage, extents);
+        List<StockObservation> stock = counts.computeStock(storage, extents);
         reports.forEach(report -> report.addCount(stock));
         RestartPoint.Builder fullRestartPoint = restartPoint.toBuilder();
         if (restartPoint.getTarget() != RestartPoint.Target.TARGET_NONE) {

@@ -16,6 +16,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,18 +89,25 @@ public final class RecordFile implements StateFileVerifier {
     }
 
     public @Nullable ByteString get(ByteString key) {
+        List<ByteString> values = listVersions(key, 1);
+        return values.isEmpty() ? null : values.getFirst();
+    }
+
+    /** Returns the last {@code maxCount} values that were put under {@code key}, newest first. */
+    List<ByteString> listVersions(ByteString key, int maxCount) {
+        List<ByteString> values = new ArrayList<>();
         int keyChecksum = computeChecksum(key);
-        for (long offset = getHeadOffset(keyChecksum); offset != NO_OFFSET; ) {
+        for (long offset = getHeadOffset(keyChecksum); offset != NO_OFFSET && values.size() < maxCount; ) {
             Header header = readHeader(offset);
             if (header.keyChecksum() == keyChecksum) {
                 long keyOffset = offset + Header.SIZE_BYTES;
                 if (readVerified(keyOffset, header.keySize(), keyChecksum).equals(key)) {
-                    return readVerified(keyOffset + header.keySize(), header.valueSize(), header.valueChecksum());
+                    values.add(readVerified(keyOffset + header.keySize(), header.valueSize(), header.valueChecksum()));
                 }
             }
             offset = header.previousOffset();
         }
-        return null;
+        return values;
     }
 
     /** Writes the buffer, so that the file holds the prefix that the image names. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one kind in a {@link RecordFile}. {@code name} prefixes their keys, so it is part of the format. */
@@ -14,8 +15,19 @@ public record RecordTable<T extends MessageLite>(RecordFile file, String name, P
 
     public @Nullable T find(String key) {
         ByteString value = file.get(encodeKey(key));
+        return value == null ? null : parseValue(key, value);
+    }
+
+    /** Returns every value that was put under {@code key}, newest first. It reads the key's whole bucket. */
+    public List<T> listVersions(String key) {
+        return file.listVersions(encodeKey(key), Integer.MAX_VALUE).stream()
+                .map(value -> parseValue(key, value))
+                .toList();
+    }
+
+    private T parseValue(String key, ByteString value) {
         try {
-            return value == null ? null : parser.parseFrom(value);
+            return parser.parseFrom(value);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("record " + key + " of table " + name + " is malformed", e);
         }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -151,6 +152,46 @@ class SurvivingDiskSalvageTest extends SalvageFixture {
                         .get("stock")
                         .asLong())
                 .isEqualTo(89);
+    }
+
+    /** Of 1,000 units, the store has 100 and 900 are unlocated. The expectations are those without a lost disk. */
+    @ParameterizedTest
+    @CsvSource({
+        "/v1/sales, 70, 970, 900",
+        "/v1/sales, 60, 960, 900",
+        "/v1/sales, 90, 970, 880",
+        "/v1/sales, 120, 970, 850",
+        "/v1/deliveries, 130, 1030, 900",
+        "/v1/deliveries, 110, 1010, 900",
+        "/v1/deliveries, 150, 1030, 880"
+    })
+    void aSalvageRevisesTheCountThatReflectedItsOperation(
+            String lostPath, long countedStock, long expectedOnHand, long expectedUnlocated) throws IOException {
+        callHub(
+                "POST",
+                "/v1/imports/products",
+                Map.of("rows", List.of(Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", 1_000))));
+        simulator.runFor(UPLOAD_TIME_MS);
+        postTea("/v1/counts", 100);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        postTea(lostPath, 30);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        // A sooner count would be a correction of the first one.
+        shiftWallClocks(cluster.getNodeIds(), 1);
+        rebuildStore(List.of());
+        postTea("/v1/counts", countedStock);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(List.of(1), logs);
+
+        assertRecovered(0);
+        JsonNode item = callHub("GET", "/v1/items/tea", null);
+        assertThat(List.of(item.get("on_hand").asLong(), item.get("unlocated").asLong()))
+                .containsExactly(expectedOnHand, expectedUnlocated);
     }
 
     /** The lost ledger cancelled the backup's pending grants, and used their numbers again. */

@@ -106,19 +106,33 @@ public record Counts(
         long onHand = Math.max(0, adjustments.getSettledBalance(item, session) - laterChange);
         RecentCount corrected = recentCounts.takeCorrectedCount(item, session, record, count.getRecordedAtMs());
         long recordChange = Quantities.add(count.getQuantity(), -record);
+        boolean isReplay = count.getReplayedSinceMs() != 0;
+        CountEffects effects = new CountEffects(records.file);
+        if (isReplay) {
+            corrected = effects.sumReversedEffects(
+                    session.getStore(), item.getIndex(), count.getReplayedSinceMs(), recordChange);
+        }
         // A correction first undoes the corrected count's change of the balance, and then that of unlocated stock.
         long undone = clampTowardZero(-recordChange, corrected.getRecordChange());
         long undoneInBalance = clampTowardZero(undone, corrected.getBalanceChange());
         long unlocated = Quantities.add(adjustments.getSettledUnlocated(item), undone - undoneInBalance);
         long balanceChange = Math.max(getBalanceChange(recordChange + undone, unlocated) - undoneInBalance, -onHand);
-        recentCounts.addCount(RecentCount.newBuilder()
+        RecentCount effect = RecentCount.newBuilder()
                 .setStore(session.getStore())
                 .setItemIndex(item.getIndex())
                 .setRecordedAtMs(count.getRecordedAtMs())
                 .setStock(count.getQuantity())
-                .setRecordChange(Quantities.add(corrected.getRecordChange(), recordChange))
-                .setBalanceChange(Quantities.add(corrected.getBalanceChange(), balanceChange))
-                .build());
+                .setRecordChange(recordChange)
+                .setBalanceChange(balanceChange)
+                .setIsReplay(isReplay)
+                .build();
+        effects.addEffect(effect);
+        if (!isReplay) {
+            recentCounts.addCount(effect.toBuilder()
+                    .setRecordChange(Quantities.add(corrected.getRecordChange(), recordChange))
+                    .setBalanceChange(Quantities.add(corrected.getBalanceChange(), balanceChange))
+                    .build());
+        }
         // Locating units, or counting an empty shelf, does not stock a flash sale's item.
         beginCount(item, session, balanceChange > 0 && count.getQuantity() > 0, 0);
         item.addStock(session, recordChange - cancellation);
