@@ -49,15 +49,13 @@ final class AuditCommand extends BaseCommand {
                     "First attribute the differences to operations that a rebuilt store lost, if there is such a gap.")
     private boolean booksGaps;
 
-    @Option(
-            names = "--strict",
-            description =
-                    "Refuse to run without --dir, because no store's log is then examined.")
+    @Option(names = "--strict", description = "Refuse to run without --dir, because no store's log is then examined.")
     private boolean isStrict;
 
     @Option(
             names = "--accept-uncertain",
-            description = "Exit 0 despite uncertain operations, once you have checked their items, accounts and gift cards.")
+            description =
+                    "Exit 0 despite uncertain operations, once you have checked their items, accounts and gift cards.")
     private boolean acceptsUncertain;
 
     @Option(names = "--json", description = "Print the whole report as a JSON object.")
@@ -75,9 +73,10 @@ final class AuditCommand extends BaseCommand {
             case PASSED -> {}
             case UNCERTAIN -> {
                 if (!acceptsUncertain) {
-                    throw new CommandException("the audit found no difference, but cannot verify the uncertain operations."
-                            + " Give the destroyed log's disk to the repair command's --from if it is found. Otherwise check"
-                            + " their items, accounts and gift cards, and then add --accept-uncertain.");
+                    throw new CommandException(
+                            "the audit found no difference, but cannot verify the uncertain operations."
+                                    + " Give the destroyed log's disk to the repair command's --from if it is found. Otherwise check"
+                                    + " their items, accounts and gift cards, and then add --accept-uncertain.");
                 }
             }
             case DIFFERENT -> throw new CommandException("the audit found differences.");

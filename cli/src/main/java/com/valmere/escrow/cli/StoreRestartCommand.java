@@ -1,6 +1,5 @@
 package com.valmere.escrow.cli;
 
-import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
@@ -8,6 +7,7 @@ import com.valmere.escrow.admin.salvage.BlockRecovery;
 import com.valmere.escrow.admin.salvage.CatalogRecovery;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
 import java.io.IOException;
@@ -76,7 +76,8 @@ abstract class StoreRestartCommand extends BaseCommand {
             }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
             List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores());
-            List<String> lostRetirements = selection == null ? RemovedStores.describeLostRetirements(client) : List.of();
+            List<String> lostRetirements =
+                    selection == null ? RemovedStores.describeLostRetirements(client) : List.of();
             lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {

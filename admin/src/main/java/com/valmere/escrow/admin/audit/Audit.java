@@ -1,6 +1,5 @@
 package com.valmere.escrow.admin.audit;
 
-import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.admin.CommandException;
 import com.valmere.escrow.admin.Polling;
 import com.valmere.escrow.admin.api.ApiClient;
@@ -8,6 +7,7 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.audit.AuditReport.Verdict;
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.hub.audit.HubAudit;
 import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
@@ -72,7 +72,8 @@ public final class Audit {
             // A store whose position still changes at the third attempt is selling, so further attempts cannot compare
             // it either.
             boolean awaitsStores = slices != null && slices.hasUnsettledNodes() && attempt < 2;
-            boolean isFinal = report.verdict() == Verdict.DIFFERENT || (report.verdict() != Verdict.INCOMPLETE && !awaitsStores);
+            boolean isFinal =
+                    report.verdict() == Verdict.DIFFERENT || (report.verdict() != Verdict.INCOMPLETE && !awaitsStores);
             if (isFinal || System.nanoTime() - startNanos >= timeout.toNanos()) {
                 return report;
             }
@@ -148,7 +149,10 @@ public final class Audit {
     }
 
     static Verdict selectVerdict(
-            List<String> differences, List<String> unverified, List<String> unexaminedNodes, List<String> uncertainOperations) {
+            List<String> differences,
+            List<String> unverified,
+            List<String> unexaminedNodes,
+            List<String> uncertainOperations) {
         if (!differences.isEmpty()) {
             return Verdict.DIFFERENT;
         }

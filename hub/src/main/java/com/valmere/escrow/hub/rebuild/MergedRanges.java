@@ -40,6 +40,17 @@ final class MergedRanges {
         return recordedAtMs > range.getLastEvent().getRecordedAtMs();
     }
 
+    /** Version 1 kept no time of the last event, so the time of the rebuild that left the gap bounds it. */
+    static long findEndTimeMs(MergedBranches shard, MergedRange range) {
+        return hasEndTime(range)
+                ? range.getLastEvent().getRecordedAtMs()
+                : shard.getRebuildsList().stream()
+                        .filter(rebuild -> rebuild.getReportedPosition() == range.getLastPosition())
+                        .mapToLong(StoreRebuild::getRecordedAtMs)
+                        .findFirst()
+                        .orElse(0);
+    }
+
     static boolean hasEndTime(MergedRange range) {
         return range.getLastEvent().getRecordedAtMs() != 0;
     }

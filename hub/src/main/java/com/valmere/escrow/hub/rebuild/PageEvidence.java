@@ -8,9 +8,11 @@ import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,8 +23,23 @@ import java.util.stream.Stream;
  * <p>If the log has the range's last event, it is the branch that the shard merged, and its operations are a proof.
  * Otherwise an operation is assumed to be merged if it was recorded before that event. Such an assumption is made only
  * where the history cannot be the shard's branch: in a gap, or where the history was lost or recorded later.
+ *
+ * @param endTimeMs the result of {@link MergedRanges#findEndTimeMs}
  */
-record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparison) {
+record PageEvidence(MergedRange range, long endTimeMs, DecodedPage page, PageComparison comparison) {
+    /**
+     * Returns the exceptions in the prefix that a log without the range's last event shares with the shard's branch.
+     * They must precede those of {@link #createRecord}, because the first assumption at a position is kept. Blocking.
+     */
+    Optional<MergeRecord> createPrefixRecord(ArchivedHistory history) throws IOException {
+        if (hasLastEvent() || range.getTermsCount() == 0) {
+            return Optional.empty();
+        }
+        long afterPosition = Math.max(range.getAfterPosition(), page.header().getAfterPosition());
+        return createAssumption(
+                listDifferences(afterPosition, findConfirmedPosition(afterPosition, history), page.operations()));
+    }
+
     /** Returns the exceptions within the page, or nothing if it shows none and proves nothing. Blocking. */
     Optional<MergeRecord> createRecord(ArchivedHistory history) throws IOException {
         long afterPosition = Math.max(range.getAfterPosition(), page.header().getAfterPosition());
@@ -31,11 +48,11 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
         }
         if (hasLastEvent()) {
             return Optional.of(MergeRecord.newBuilder()
-                    .setProven(listDifferences(afterPosition, page.operations()))
+                    .setProven(listDifferences(afterPosition, getLastPosition(), page.operations()))
                     .build());
         }
         if (!MergedRanges.hasEndTime(range)) {
-            return Optional.empty();
+            return createVersion1GapRecord(afterPosition, history);
         }
         long startPosition = Math.max(afterPosition, findUncertainStart(history));
         if (startPosition >= getLastPosition()) {
@@ -55,9 +72,71 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
                         comparison.getArchivedInRange().stream().filter(recorded -> recorded.position() <= branchStart))
                 .filter(recorded -> !ReportedTerms.isRolledBack(range, recorded))
                 .toList();
-        return Optional.of(listDifferences(startPosition, merged))
-                .filter(differences -> differences.getPositionsCount() > 0)
-                .map(differences -> MergeRecord.newBuilder()
+        return createAssumption(listDifferences(startPosition, getLastPosition(), merged));
+    }
+
+    /**
+     * Returns the position of the page's last operation that the leader who reported its position has recorded, or 0.
+     * A clock that was set back can imitate such an operation, so the history must have it too, or be another branch
+     * there, or end before it.
+     */
+    private long findConfirmedPosition(long afterPosition, ArchivedHistory history) throws IOException {
+        Set<RecordedOperation> archived = new HashSet<>(comparison.getArchivedInRange());
+        long sharedPosition = 0;
+        long confirmedPosition = 0;
+        for (RecordedOperation recorded : page.operations()) {
+            if (isWithin(recorded, afterPosition, getLastPosition()) && ReportedTerms.isConfirmed(range, recorded)) {
+                confirmedPosition = recorded.position();
+                sharedPosition = archived.contains(recorded) ? confirmedPosition : sharedPosition;
+            }
+        }
+        if (confirmedPosition == sharedPosition) {
+            return sharedPosition;
+        }
+        page.operations().forEach(archived::remove);
+        long lastPosition = confirmedPosition;
+        archived.removeIf(recorded -> !isWithin(recorded, afterPosition, lastPosition));
+        if (archived.stream().anyMatch(recorded -> ReportedTerms.isConfirmed(range, recorded))) {
+            return sharedPosition;
+        }
+        if (archived.stream().anyMatch(recorded -> ReportedTerms.isRolledBack(range, recorded))) {
+            return confirmedPosition;
+        }
+        long historyPosition = ReportedTerms.findConfirmedPosition(range, history);
+        boolean mayExtendHistory =
+                continuesHistory() || historyPosition < range.getLastOperation().getPosition();
+        return confirmedPosition > historyPosition && mayExtendHistory ? confirmedPosition : sharedPosition;
+    }
+
+    /** Version 1 kept no last event, so a log that continues the history is assumed to be the one that left the gap. */
+    private Optional<MergeRecord> createVersion1GapRecord(long afterPosition, ArchivedHistory history)
+            throws IOException {
+        long gapStart = range.getArchivedPosition();
+        if (gapStart >= getLastPosition()
+                || comparison.getConflictPositions().stream()
+                        .anyMatch(position -> position > afterPosition && position <= gapStart)) {
+            return Optional.empty();
+        }
+        EventStamp lastOperation = history.findLastOperation(range.getAfterPosition(), gapStart);
+        // A prune may have dropped the last operation, which leaves nothing to compare.
+        boolean isOtherBranch = lastOperation.getPosition() > 0
+                && page.findStamp(gapStart)
+                        .filter(stamp -> stamp.getLastOperationPosition() != lastOperation.getPosition()
+                                || (lastOperation.getPosition() == gapStart
+                                        && stamp.getRecordedAtMs() != lastOperation.getRecordedAtMs()))
+                        .isPresent();
+        List<RecordedOperation> merged = page.operations().stream()
+                .filter(recorded -> recorded.recordedAtMs() <= endTimeMs)
+                .toList();
+        return isOtherBranch
+                ? Optional.empty()
+                : createAssumption(listDifferences(Math.max(afterPosition, gapStart), getLastPosition(), merged));
+    }
+
+    private Optional<MergeRecord> createAssumption(MergedOperations differences) {
+        return differences.getPositionsCount() == 0
+                ? Optional.empty()
+                : Optional.of(MergeRecord.newBuilder()
                         .setAssumed(addIdentities(differences))
                         .build());
     }
@@ -101,16 +180,17 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
         return isHistoryLater() ? 0 : range.getArchivedPosition();
     }
 
-    private MergedOperations listDifferences(long afterPosition, List<RecordedOperation> merged) {
-        Map<Long, Long> mergedByPosition = mapFingerprints(afterPosition, merged);
-        Map<Long, Long> archivedByPosition = mapFingerprints(afterPosition, comparison.getArchivedInRange());
+    private MergedOperations listDifferences(long afterPosition, long lastPosition, List<RecordedOperation> merged) {
+        Map<Long, Long> mergedByPosition = mapFingerprints(afterPosition, lastPosition, merged);
+        Map<Long, Long> archivedByPosition =
+                mapFingerprints(afterPosition, lastPosition, comparison.getArchivedInRange());
         archivedByPosition
                 .keySet()
                 .forEach(position -> mergedByPosition.putIfAbsent(position, MergeExceptions.NO_OPERATION));
         mergedByPosition.entrySet().removeAll(archivedByPosition.entrySet());
         return MergedOperations.newBuilder()
                 .setAfterPosition(afterPosition)
-                .setLastPosition(getLastPosition())
+                .setLastPosition(lastPosition)
                 .addAllPositions(mergedByPosition.keySet())
                 .addAllFingerprints(mergedByPosition.values())
                 .build();
@@ -129,14 +209,19 @@ record PageEvidence(MergedRange range, DecodedPage page, PageComparison comparis
         return builder;
     }
 
-    private Map<Long, Long> mapFingerprints(long afterPosition, List<RecordedOperation> operations) {
+    private static Map<Long, Long> mapFingerprints(
+            long afterPosition, long lastPosition, List<RecordedOperation> operations) {
         Map<Long, Long> fingerprintByPosition = new TreeMap<>();
         for (RecordedOperation recorded : operations) {
-            if (recorded.position() > afterPosition && recorded.position() <= getLastPosition()) {
+            if (isWithin(recorded, afterPosition, lastPosition)) {
                 fingerprintByPosition.put(recorded.position(), OperationFingerprints.computeFingerprint(recorded));
             }
         }
         return fingerprintByPosition;
+    }
+
+    private static boolean isWithin(RecordedOperation recorded, long afterPosition, long lastPosition) {
+        return recorded.position() > afterPosition && recorded.position() <= lastPosition;
     }
 
     private long getLastPosition() {

@@ -149,6 +149,7 @@ record PageSalvager(
             List<MergeRecord> records = new ArrayList<>(superseded.stream().toList());
             refusals.ifPresent(records::add);
             for (PageEvidence evidence : listEvidence(page, comparison, shard)) {
+                evidence.createPrefixRecord(history).ifPresent(records::add);
                 evidence.createRecord(history).ifPresent(records::add);
                 allEvidence.add(evidence);
             }
@@ -214,7 +215,7 @@ record PageSalvager(
                 .filter(range -> page.isFromEventLog()
                         && Generations.isSameGeneration(
                                 range.getLastPosition(), page.header().getLastPosition()))
-                .map(range -> new PageEvidence(range, page, comparison))
+                .map(range -> new PageEvidence(range, MergedRanges.findEndTimeMs(shard, range), page, comparison))
                 .toList();
     }
 

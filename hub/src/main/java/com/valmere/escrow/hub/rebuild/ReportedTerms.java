@@ -42,6 +42,14 @@ final class ReportedTerms {
                 && recorded.recordedAtMs() <= lastEvent.getRecordedAtMs();
     }
 
+    /** Returns the position of the last confirmed operation of {@code history}, or the start of {@code range}. Blocking. */
+    static long findConfirmedPosition(MergedRange range, ArchivedHistory history) throws IOException {
+        return Math.max(
+                range.getAfterPosition(),
+                history.findLastPosition(
+                        range.getAfterPosition(), range.getLastPosition(), recorded -> isConfirmed(range, recorded)));
+    }
+
     /** Returns whether a leader that was elected after {@code recorded} had a log that ended before it. */
     static boolean isRolledBack(MergedRange range, RecordedOperation recorded) {
         // A time before the previous event, or a term after the last event, shows a clock that was set back.

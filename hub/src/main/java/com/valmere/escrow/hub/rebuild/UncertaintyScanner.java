@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.MergedBranches;
 import com.valmere.escrow.hub.wire.MergedRange;
 import com.valmere.escrow.hub.wire.ReportedTerm;
-import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.hub.wire.UncertainIdentities;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RecordedOperation;
@@ -60,12 +59,7 @@ final class UncertaintyScanner {
 
     /** Adds the operations within {@code range} that may be on another branch, and returns whether there are any. */
     private boolean addUnconfirmed(MergedRange range) throws IOException {
-        long confirmedPosition = Math.max(
-                range.getAfterPosition(),
-                history.findLastPosition(
-                        range.getAfterPosition(),
-                        range.getLastPosition(),
-                        recorded -> ReportedTerms.isConfirmed(range, recorded)));
+        long confirmedPosition = ReportedTerms.findConfirmedPosition(range, history);
         history.scanOperations(confirmedPosition, range.getLastPosition(), this::addIdentity);
         boolean hasOtherBranch = confirmedPosition < range.getLastOperation().getPosition();
         // A hub may have continued a rolled-back branch with the merged one.
@@ -103,22 +97,11 @@ final class UncertaintyScanner {
     private boolean isUncertain(MergedRange range, RecordedOperation salvaged, Map<Long, Long> assumedPositions) {
         Long position = assumedPositions.get(OperationFingerprints.computeFingerprint(salvaged));
         if (position == null) {
-            return salvaged.recordedAtMs() <= findEndTimeMs(range);
+            return salvaged.recordedAtMs() <= MergedRanges.findEndTimeMs(shard, range);
         }
         return position == 0
                 || range.getTermsCount() == 0
                 || !ReportedTerms.isConfirmed(range, salvaged.withPosition(position));
-    }
-
-    /** Version 1 kept no time of the last event, so the time of the rebuild that left the gap bounds it. */
-    private long findEndTimeMs(MergedRange range) {
-        return MergedRanges.hasEndTime(range)
-                ? range.getLastEvent().getRecordedAtMs()
-                : shard.getRebuildsList().stream()
-                        .filter(rebuild -> rebuild.getReportedPosition() == range.getLastPosition())
-                        .mapToLong(StoreRebuild::getRecordedAtMs)
-                        .findFirst()
-                        .orElse(0);
     }
 
     /** Returns false once the set exceeds its limit. */

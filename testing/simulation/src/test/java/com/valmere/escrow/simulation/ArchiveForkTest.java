@@ -140,6 +140,21 @@ class ArchiveForkTest extends SalvageFixture {
     }
 
     @Test
+    void mergedSaleThatAJoinedHistoryLacksCountsOnceFromADiskWithoutTheLastEvent() throws IOException {
+        joinBranchesAtFirstHub().heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        List<StoppedLog> logs = copyLogs();
+        sellItems(1, 100);
+        simulator.runFor(SETTLE_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        deleteArchives(listOtherHubNodes());
+
+        rebuildStore(logs);
+
+        assertRecovered(111);
+    }
+
+    @Test
     void saleThatEveryHubListsOnBothJoinedBranchesCountsOnce() throws IOException {
         Request sale = createSale(1);
         SimulatedNetwork.Cut reportFilter = forkUnreported(listFirstHubNodes(), () -> client.await(sale), () -> {

@@ -60,6 +60,61 @@ class DestroyedBranchTest extends SalvageFixture {
     }
 
     @Test
+    void mergedSaleInAGapCountsOnceFromAnOldCopyWhoseClockWasSetBack() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut archiveFilter = blockArchives(STORE_NODES);
+        sellItems(1, 10);
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        recordRefusals();
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        shiftWallClocks(STORE_NODES, -1);
+        restoreBackups(STORE_NODES, backups);
+        for (int index = 0; index < 5; index++) {
+            sellItems(1, 20);
+        }
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        simulator.runFor(SETTLE_TIME_MS);
+        cut.heal();
+        archiveFilter.heal();
+
+        rebuildStore(logs);
+
+        assertRecovered(111);
+    }
+
+    /** The rolled-back sale has a lower position and an earlier time than the merged one, like a shared prefix. */
+    @Test
+    void rolledBackSaleAtOneHubIsNotTakenForAPrefixOfTheMergedBranch() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut reportFilter = blockReports();
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        sellItems(1, 10);
+        recordRefusals();
+        simulator.runFor(SETTLE_TIME_MS);
+        List<NodeId> firstHubNodes =
+                listHubNodes().stream().filter(node -> node.replica() == 1).toList();
+        Map<NodeId, SimulatedDisk> hubBackups = createBackups(firstHubNodes);
+        STORE_NODES.forEach(this::destroyNode);
+        deleteArchives(listHubNodes());
+        restoreBackups(STORE_NODES, backups);
+        recordRefusals();
+        sellItems(1, 100);
+        reportFilter.heal();
+        simulator.runFor(4 * SETTLE_TIME_MS);
+        restoreBackups(firstHubNodes, hubBackups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertRecovered(111);
+    }
+
+    @Test
     void gapWithoutAnotherBranchHasNoUncertainOperations() throws IOException {
         sellItems(1, 1);
         simulator.runFor(UPLOAD_TIME_MS);
