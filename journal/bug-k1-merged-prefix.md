@@ -18,6 +18,10 @@ position. That commit kept no terms. Since they were added, `ReportedTerms.isRol
 `ReportedTerms.isConfirmed` accepts. A clock that is set back can imitate that, so the history must also have that operation, or a
 rolled-back branch before it, or end before it.
 
+**Reruns.** Seed 39 passes at a404ead3 with this change alone. Seeds 18 and 114 cannot be rerun with terms, which change their schedules;
+their directed test fails once `selectMergedBranch` ignores the terms. Seed 7741523 was not rerun; its directed test follows the earlier
+diagnosis. Disaster seeds 5000 to 5099 pass at b2dcf48b.
+
 **Cost and limits.** No format changes. The result is still an estimate, which the merged log overrules. Seed 7730269 of K2, in which
 only a Raft log holds a gift-card request without its decision, is not fixed.
 
