@@ -99,7 +99,7 @@ record HubEntries(LedgerClient ledger) {
     }
 
     private static Entry describeEntry(FeedEntry entry) {
-        String id = "hub-" + entry.getId() + "-" + entry.getRecordedAtMs();
+        String id = formatId(entry);
         String time = ApiValues.formatTime(entry.getRecordedAtMs());
         return switch (entry.getKindCase()) {
             case APPLIED_IMPORT -> new Entry(id, "import", time, describeImport(entry.getAppliedImport()));
@@ -109,6 +109,14 @@ record HubEntries(LedgerClient ledger) {
             case KIND_NOT_SET ->
                 throw new IllegalStateException("feed entry " + entry.getId() + " has an unknown kind");
         };
+    }
+
+    /** A restored ledger merges a count again, in another entry. A consumer must recognize it. */
+    private static String formatId(FeedEntry entry) {
+        Adjustment adjustment = entry.getAdjustment();
+        return adjustment.getCountId() == 0
+                ? "hub-" + entry.getId() + "-" + entry.getRecordedAtMs()
+                : "count-" + adjustment.getStore() + "-" + Long.toHexString(adjustment.getCountId());
     }
 
     private static ImportData describeImport(FeedEntry.AppliedImport applied) {

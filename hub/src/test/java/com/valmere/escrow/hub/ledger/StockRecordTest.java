@@ -18,6 +18,8 @@ import com.valmere.escrow.protocol.wire.Report;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts, the stock import and found stock. */
 class StockRecordTest {
@@ -38,6 +40,27 @@ class StockRecordTest {
         assertThat(listAdjustments()).containsExactly(15L);
         assertThat(first.getSlice(key)).isGreaterThanOrEqualTo(20);
         assertThat(second.getSlice(key)).isGreaterThanOrEqualTo(25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count", "import", "adjustment"})
+    void aNegativeRecordIsListedWhenUnlocatedStockEnds(String cause) {
+        long key = chain.importItem(10);
+        chain.runUntilConverged();
+        assertThat(chain.sellUnits(first, key, 4)).isTrue();
+        chain.runUntilConverged();
+        switch (cause) {
+            case "count" -> count(second, key, 10);
+            case "import" -> chain.importStock(2, key, 10);
+            default -> {
+                count(second, key, 6);
+                assertThat(listRecounts()).isEmpty();
+                chain.adjustStock(key, -4, "broken");
+            }
+        }
+        chain.runUntilConverged();
+
+        assertThat(listRecounts()).extracting(RecountView::getStock).containsExactly(-4L);
     }
 
     @Test

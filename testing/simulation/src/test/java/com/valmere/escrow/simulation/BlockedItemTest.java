@@ -86,6 +86,25 @@ class BlockedItemTest extends SalvageFixture {
                 .toList();
     }
 
+    @Test
+    void anUnblockBeforeTheReconnectionHidesNoSaleAndDoesNotApplyToTheNextCut() {
+        cutStore(1);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", true));
+        sellItems(1, 3);
+        callHub("PUT", "/v1/items/cheese", Map.of("blocked", false));
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        cutStore(1);
+        sellItems(1, 5);
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listDiscrepancies())
+                .map(entry -> entry.get("quantity").asInt())
+                .containsExactly(3);
+    }
+
     private void cutStore(int store) {
         simulator.getNetwork().isolate(node -> isStore(node, store));
         simulator.runFor(SETTLE_TIME_MS);

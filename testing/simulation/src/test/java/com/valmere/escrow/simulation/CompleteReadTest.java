@@ -146,6 +146,24 @@ class CompleteReadTest extends SalvageFixture {
     }
 
     @Test
+    void aCountsAdjustmentKeepsItsIdAfterARestore() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        for (int quantity : List.of(10_000, 9_990, 10_000)) {
+            postOperation(1, "/v1/counts", Map.of("lines", List.of(Map.of("sku", "apple", "quantity", quantity))));
+            simulator.runFor(SETTLE_TIME_MS);
+        }
+        List<String> ids = readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id");
+        restoreBackups(listHubNodes(), backups);
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(ids).as("four imports and three counts").hasSize(7).doesNotHaveDuplicates();
+        assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id"))
+                .containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
     void voidIsFoundHoweverLateItWasRecorded() {
         sellItems(1, 1);
         STORE_NODES.forEach(node -> simulator.getHost(node).crash());

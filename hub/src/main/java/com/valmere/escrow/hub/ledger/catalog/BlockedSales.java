@@ -22,9 +22,16 @@ import java.util.function.Supplier;
 public record BlockedSales(Sessions sessions, Catalog catalog, Records records, Settings settings) {
     public CommandResult.Builder observeMerge(Report report, Function<Report, CommandResult.Builder> merger) {
         Session session = sessions.find(report.getStore());
-        return session == null || report.getIsPartial() || isConnected(session, report)
-                ? merger.apply(report)
-                : recordSales(session, () -> merger.apply(report));
+        if (session == null || report.getIsPartial() || isConnected(session, report)) {
+            return merger.apply(report);
+        }
+        CommandResult.Builder result = recordSales(session, () -> merger.apply(report));
+        boolean isMerged =
+                session.getEpoch() == report.getEpoch() && session.getMergedPosition() == report.getEndPosition();
+        if (isMerged && session.isLive()) {
+            catalog.clearMissedBlocks(session);
+        }
+        return result;
     }
 
     /** Lists the sales that {@code rebuild} merges: those of {@code finalReport}, and those that a salvage has staged. */
@@ -38,7 +45,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
      * keys.
      */
     private CommandResult.Builder recordSales(Session session, Supplier<CommandResult.Builder> merge) {
-        List<Item> items = catalog.listBlockedItems();
+        List<Item> items = catalog.listBlockedItems(session);
         long[] oldSoldTotals = items.stream().mapToLong(Item::getSold).toArray();
         long afterPosition = session.getMergedPosition();
         CommandResult.Builder result = merge.get();

@@ -18,7 +18,10 @@ import com.valmere.escrow.protocol.wire.CatalogPage;
 import com.valmere.escrow.protocol.wire.CatalogSegment;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.KeyList;
+import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -42,6 +45,9 @@ public final class Catalog {
     private final List<ItemLabel> labels = new ArrayList<>();
     private final Object2IntOpenHashMap<String> indexByCanonicalSku = new Object2IntOpenHashMap<>();
     private final LongSortedSet blockedKeys = new LongAVLTreeSet();
+    /** For each unblocked item, the stores whose unmerged sales may be from the time of its block. */
+    private final Long2ObjectSortedMap<BitSet> unmergedStoresByUnblockedKey = new Long2ObjectAVLTreeMap<>();
+
     private final SegmentCache segments = new SegmentCache();
     private final Map<String, String> claimedSkuByPrimarySku = new LinkedHashMap<>();
     private boolean hasEverBlocked;
@@ -194,8 +200,33 @@ public final class Catalog {
         }
     }
 
-    List<Item> listBlockedItems() {
-        return blockedKeys.longStream().mapToObj(key -> (Item) table.get(key)).toList();
+    /** Call it just before {@code item} is unblocked. A store that has applied its directives has reported its sales. */
+    void recordMissedBlock(Item item) {
+        for (Session session : sessions.getAll()) {
+            boolean isCurrent = session.getMode() == SessionMode.SESSION_MODE_CONNECTED
+                    || (session.isLive() && session.hasAppliedDirectives());
+            if (!isCurrent && session.getEpoch() > 0) {
+                unmergedStoresByUnblockedKey
+                        .computeIfAbsent(item.getKey(), _ -> new BitSet())
+                        .set(session.getStore());
+            }
+        }
+    }
+
+    void clearMissedBlocks(Session session) {
+        unmergedStoresByUnblockedKey.values().forEach(stores -> stores.clear(session.getStore()));
+        unmergedStoresByUnblockedKey.values().removeIf(BitSet::isEmpty);
+    }
+
+    /** Returns the items that are blocked, or whose earlier block the store of {@code session} may have missed. */
+    List<Item> listBlockedItems(Session session) {
+        LongSortedSet keys = new LongAVLTreeSet(blockedKeys);
+        unmergedStoresByUnblockedKey.forEach((key, stores) -> {
+            if (stores.get(session.getStore())) {
+                keys.add(key);
+            }
+        });
+        return keys.longStream().mapToObj(key -> (Item) table.get(key)).toList();
     }
 
     /** A store of version 1 understands only the whole list. */
@@ -225,6 +256,8 @@ public final class Catalog {
 
     public void saveTo(LedgerImage.Builder image) {
         image.addAllItemLabels(labels).addAllClaimedSkus(claimedSkuByPrimarySku.values());
+        unmergedStoresByUnblockedKey.forEach((key, stores) ->
+                image.addMissedBlocksBuilder().setKey(key).setStores(ByteString.copyFrom(stores.toByteArray())));
         if (hasEverBlocked) {
             image.setBlockedItems(getBlockedItems());
         }
@@ -233,6 +266,9 @@ public final class Catalog {
     public void restoreFrom(LedgerImage image) {
         image.getItemLabelsList().forEach(this::addLabel);
         image.getClaimedSkusList().forEach(this::claimSku);
+        image.getMissedBlocksList()
+                .forEach(missed -> unmergedStoresByUnblockedKey.put(
+                        missed.getKey(), BitSet.valueOf(missed.getStores().asReadOnlyByteBuffer())));
         hasEverBlocked = image.hasBlockedItems();
         blockedKeys.addAll(image.getBlockedItems().getKeysList());
     }

@@ -219,6 +219,9 @@ public record ItemCommands(
         if (command.hasBlocked() && fencingToken >= label.getBlockedToken()) {
             label.setBlockedToken(fencingToken);
             boolean isUnblocking = item.hasFlag(Escrow.Flag.BLOCKED) && !command.getBlocked();
+            if (!command.getBlocked() && item.hasFlag(Escrow.Flag.BLOCKED) && settings.isAtLeast(FormatVersion.V3)) {
+                catalog.recordMissedBlock(item);
+            }
             catalog.setBlocked(item, command.getBlocked());
             if (isUnblocking && settings.isAtLeast(FormatVersion.V3)) {
                 // Passes skip a blocked item.

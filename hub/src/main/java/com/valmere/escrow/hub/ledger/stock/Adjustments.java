@@ -124,10 +124,15 @@ public final class Adjustments {
 
     /** Changes the balance for a store's count. A decrease waits like any removal, and removes at most what is on hand. */
     void applyCount(Item item, Session session, long quantity) {
+        applyCount(item, session, quantity, 0);
+    }
+
+    /** @param countId the value of {@code Adjustment.count_id} */
+    void applyCount(Item item, Session session, long quantity, long countId) {
         if (quantity > 0) {
-            applyAdjustment(item, createStoreAdjustment(item, session, COUNT_REASON, quantity));
+            applyAdjustment(item, createCountAdjustment(item, session, quantity, countId));
         } else if (quantity < 0) {
-            queueRemoval(item, createStoreAdjustment(item, session, COUNT_REASON, quantity));
+            queueRemoval(item, createCountAdjustment(item, session, quantity, countId));
         }
     }
 
@@ -156,8 +161,8 @@ public final class Adjustments {
     }
 
     /** Applies a count's decrease without waiting, and even below zero. The caller must claim the overrun. */
-    void applyCountDecreaseNow(Item item, Session session, long quantity) {
-        applyAdjustment(item, createStoreAdjustment(item, session, COUNT_REASON, -quantity));
+    void applyCountDecreaseNow(Item item, Session session, long quantity, long countId) {
+        applyAdjustment(item, createCountAdjustment(item, session, -quantity, countId));
         watchedKeys.markForReview(item);
     }
 
@@ -208,6 +213,13 @@ public final class Adjustments {
         return unlocated;
     }
 
+    /** Lists every store's negative record for a recount, if the last of {@code oldUnlocated} units have just gone. */
+    void listNegativeRecordsIfLocated(Item item, long oldUnlocated) {
+        if (oldUnlocated > 0 && settings.isAtLeast(FormatVersion.V3) && getSettledUnlocated(item) <= 0) {
+            grants.sessions().getAll().forEach(session -> stockRecords.listIfNegative(item, session, 0));
+        }
+    }
+
     /** Applies or refuses the key's removals that no longer wait, and recalls for the first one that does. */
     public void advanceRemovals(Escrow escrow) {
         ArrayDeque<Adjustment> removals = waitingRemovals.get(escrow.getKey());
@@ -241,7 +253,10 @@ public final class Adjustments {
         if (recallForRemoval(item, quantity)) {
             return false;
         }
+        // A count's removal is already deducted from the settled unlocated stock.
+        long oldUnlocated = removal.getStore() == 0 ? getSettledUnlocated(item) : 0;
         applyAdjustment(item, removal.toBuilder().setQuantity(-quantity).build());
+        listNegativeRecordsIfLocated(item, oldUnlocated);
         return true;
     }
 
@@ -293,6 +308,12 @@ public final class Adjustments {
     private void queueRemoval(Item item, Adjustment removal) {
         setStatus(item.getKey(), removal, Status.STATUS_PENDING);
         watchedKeys.markForReview(item);
+    }
+
+    private Adjustment createCountAdjustment(Item item, Session session, long quantity, long countId) {
+        return createStoreAdjustment(item, session, COUNT_REASON, quantity).toBuilder()
+                .setCountId(countId)
+                .build();
     }
 
     private Adjustment createStoreAdjustment(Item item, Session session, String reason, long quantity) {

@@ -17,6 +17,7 @@ import com.valmere.escrow.hub.wire.CommandResult;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportStock;
 import com.valmere.escrow.hub.wire.RecentCount;
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.protocol.wire.StockObservation;
@@ -60,6 +61,7 @@ public record Counts(
         if (sum.isDelivered) {
             markStockedByStore(item);
         }
+        long oldUnlocated = sum.isCounted ? adjustments.getSettledUnlocated(item) : 0;
         long released = sum.released;
         for (StockObservation observation : sum.listObservations()) {
             long laterChange = sum.stockChange - observation.getPriorStockChange();
@@ -71,18 +73,37 @@ public record Counts(
             long debit =
                     isBacklog && balanceChange < 0 ? getImmediateDecrease(item, session, -balanceChange, released) : 0;
             if (debit > 0) {
-                adjustments.applyCountDecreaseNow(item, session, debit);
+                adjustments.applyCountDecreaseNow(item, session, debit, computeCountId(observation, 0));
                 released = Math.max(0, released - debit);
                 debits.add(item.getKey());
                 debits.add(debit);
             }
-            adjustments.applyCount(item, session, balanceChange + debit);
+            adjustments.applyCount(
+                    item, session, balanceChange + debit, computeCountId(observation, debit > 0 ? 1 : 0));
         }
+        adjustments.listNegativeRecordsIfLocated(item, oldUnlocated);
         long stock = item.getStock(session);
         if (stock < 0) {
             stockRecords.listIfNegative(item, session, adjustments.getSettledUnlocated(item));
         }
         return Math.max(0, stock - stockWithoutCounts);
+    }
+
+    /**
+     * Identifies the count among its store's by what both a report and the archive say of it. Returns 0 if its time is
+     * unknown, or if it is a salvage's replay, whose effect adds to that of the original count.
+     *
+     * @param partIndex 1 for the rest of a decrease of which a part was applied at once, and otherwise 0
+     */
+    private static long computeCountId(StockObservation count, int partIndex) {
+        return count.getRecordedAtMs() == 0 || count.getReplayedSinceMs() != 0
+                ? 0
+                : new Fingerprint()
+                        .addLong(count.getKey())
+                        .addLong(count.getRecordedAtMs())
+                        .addLong(count.getQuantity())
+                        .addLong(partIndex)
+                        .getValue();
     }
 
     /** Cancels the found units that the ledger included before the {@code laterChange} of the record, and keeps the rest. */
@@ -222,12 +243,14 @@ public record Counts(
     private long importRow(Item item, Session session, long quantity) {
         long change = quantity - item.getStock(session);
         beginCount(item, session, change > 0 && (quantity > 0 || !settings.isAtLeast(FormatVersion.V3)), 0);
-        long balanceChange = getBalanceChange(change, adjustments.getSettledUnlocated(item));
+        long oldUnlocated = adjustments.getSettledUnlocated(item);
+        long balanceChange = getBalanceChange(change, oldUnlocated);
         stockRecords.correctRecord(item, session, change);
         long newStock = Math.max(0, balanceChange);
         item.addImported(newStock);
         item.addBalance(newStock, clock.getElapsedMs());
         adjustments.applyCount(item, session, balanceChange - newStock);
+        adjustments.listNegativeRecordsIfLocated(item, oldUnlocated);
         watchedKeys.touchIfNeeded(item);
         if (session.acceptsGrants()) {
             refills.grantOwnGoods(item, session, change);
