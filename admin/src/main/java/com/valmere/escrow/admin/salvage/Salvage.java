@@ -5,6 +5,7 @@ import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -39,6 +42,7 @@ public final class Salvage {
     private record SalvagedStore(int store, List<String> logIds) {}
 
     private static final String CURRENT_LOG_NAME = "its log";
+    private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(20);
 
     private final NodeAccess access;
     private final SalvageClient client;
@@ -76,7 +80,8 @@ public final class Salvage {
 
     /**
      * Salvages running stores from their nodes and from their {@code stoppedLogs}, and restarts them with new slices.
-     * Each step ends for all stores before the next begins, because one's credits may cover another's debits.
+     * Each step ends for all stores before the next begins, because one's credits may cover another's debits. Only a store that
+     * does not pause in time follows the others.
      */
     public void restartStores(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
         if (stores.isEmpty()) {
@@ -104,11 +109,47 @@ public final class Salvage {
                 stores,
                 store -> reportMissingRange(store, Objects.requireNonNull(currentLogByStore.get(store)), stoppedLogs));
         progressListener.accept("Pausing the tills.");
-        runAll(stores, this::fenceStore);
-        runAll(stores, store -> {
-            waitForStore(store, "stop recording", this::fenceStore);
-            waitUntilUploaded(store);
+        Set<Integer> remainingStores = new TreeSet<>(stores);
+        while (!remainingStores.isEmpty()) {
+            List<Integer> pausedStores = pauseStores(remainingStores);
+            restartPausedStores(pausedStores, currentLogByStore, stoppedLogs);
+            pausedStores.forEach(remainingStores::remove);
+        }
+        runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
+    }
+
+    /** Returns those of {@code stores} that have stopped recording and uploaded their history, once there is one. */
+    private List<Integer> pauseStores(Collection<Integer> stores) {
+        // The tills of the paused stores wait for the slowest store, and so at most for this timeout at each step.
+        Salvage attempt =
+                new Salvage(access, Collections.min(List.of(PAUSE_TIMEOUT, client.timeout())), progressListener);
+        Map<Integer, String> failureByStore = new ConcurrentSkipListMap<>();
+        boolean isAnyStorePaused = client.waitUntil(() -> {
+            failureByStore.clear();
+            runAll(stores, store -> {
+                try {
+                    attempt.waitForStore(store, "stop recording", attempt::fenceStore);
+                    attempt.waitUntilUploaded(store);
+                } catch (CommandException e) {
+                    failureByStore.put(store, String.valueOf(e.getMessage()));
+                }
+            });
+            return failureByStore.size() < stores.size();
         });
+        if (!isAnyStorePaused) {
+            throw new CommandException(failureByStore.values().iterator().next());
+        }
+        failureByStore
+                .keySet()
+                .forEach(store -> progressListener.accept(
+                        "Store " + store + " is not paused yet, so it restarts after the others."));
+        return stores.stream()
+                .filter(store -> !failureByStore.containsKey(store))
+                .toList();
+    }
+
+    private void restartPausedStores(
+            List<Integer> stores, Map<Integer, NamedLog> currentLogByStore, List<StoppedLog> stoppedLogs) {
         progressListener.accept("Merging the logs into the history and the ledger.");
         List<SalvagedStore> salvaged = access.mapAll(
                 stores,
@@ -120,7 +161,6 @@ public final class Salvage {
                 salvaged,
                 result -> client.rebuildStore(
                         result.store(), "?resync=restart&salvaged_logs=" + String.join(",", result.logIds())));
-        runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
     }
 
     /**
@@ -267,21 +307,38 @@ public final class Salvage {
     private List<String> salvageLogs(int store, List<NamedLog> logs) {
         SalvageStatus status = client.getStatus(store);
         List<String> logIds = new ArrayList<>();
+        List<String> soleBranchIds = new ArrayList<>();
         DoubtResolver resolver = new DoubtResolver(client, store);
         try {
             for (NamedLog log : logs) {
-                salvageLog(store, log, status).ifPresent(logIds::add);
+                boolean isSoleBranch = log.name().equals(CURRENT_LOG_NAME) && isHistoryPrefixOf(store, log);
+                salvageLog(store, log, status).ifPresent(logId -> {
+                    logIds.add(logId);
+                    if (isSoleBranch) {
+                        soleBranchIds.add(RestartPoints.formatSoleBranchId(logId));
+                    }
+                });
                 resolver.addLog(log.source(), readDoubts(store, log));
             }
             salvageRefusals(store, logs);
-            resolver.salvageRequests()
-                    .forEach(identity ->
-                            reportIdentity(store, "no log has the outcome, so counted as accepted:", identity));
+            List<Identity> doubtedIdentities = resolver.salvageRequests();
+            doubtedIdentities.forEach(
+                    identity -> reportIdentity(store, "no log has the outcome, so counted as accepted:", identity));
+            if (doubtedIdentities.isEmpty()) {
+                logIds.addAll(soleBranchIds);
+            }
         } catch (IOException e) {
             throw new CommandException("cannot read a log of store " + store + ": " + e.getMessage(), e);
         }
         client.rebuildStore(store, SalvageClient.MERGE_QUERY);
         return logIds;
+    }
+
+    /** Returns whether the history so far is only of the branch of {@code currentLog}. Every salvaged operation follows that log. */
+    private boolean isHistoryPrefixOf(int store, NamedLog currentLog) {
+        SalvageStatus status = client.getStatus(store);
+        return currentLog.differences().ranges().isEmpty()
+                && status.archivedPosition() <= client.getSummary(store, status).position();
     }
 
     /** A running store keeps the outcomes of its own log, so only the stopped logs matter. */

@@ -1,5 +1,6 @@
 package com.valmere.escrow.protocol;
 
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,13 @@ public final class PendingLines {
                     .build());
         }
         return lines;
+    }
+
+    /** Returns whether the block of {@code header} has a pending line or a resolution. */
+    public static boolean isRelevantBlock(BlockHeader header) {
+        return header.getPendingLineCount() > 0
+                || header.getTillsList().stream()
+                        .anyMatch(range -> range.getTill().equals(PendingLine.TILL));
     }
 
     /** Depends on the delivery alone, so two copies of a store that both book the line record one operation. */

@@ -19,6 +19,11 @@ public final class RestartPoints {
                 .build();
     }
 
+    /** Returns the entry of {@code salvaged_log_ids} which states that the history has no other branch than {@code logId}. */
+    public static String formatSoleBranchId(String logId) {
+        return logId + "-sole";
+    }
+
     public static int countElements(RestartPointOrBuilder restartPoint) {
         return restartPoint.getTillsCount()
                 + restartPoint.getPendingDeliveryLinesCount()

@@ -7,7 +7,11 @@ import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.PositionsByStore;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
+import com.valmere.escrow.protocol.Operation;
+import com.valmere.escrow.protocol.PendingLine;
+import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
@@ -16,7 +20,11 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -63,8 +71,9 @@ public final class Pruner {
         return context.loop().runInBackground(() -> {
             long[] positions = new long[stores.length == 0 ? 0 : stores[stores.length - 1] + 1];
             for (int i = 0; i < stores.length; i++) {
-                positions[stores[i]] =
-                        findPositionBefore(storage, histories.get(i), startTimeMsByStore.get(stores[i]), timeMs, nowMs);
+                positions[stores[i]] = Math.min(
+                        findPositionBefore(storage, histories.get(i), startTimeMsByStore.get(stores[i]), timeMs, nowMs),
+                        findPositionBeforePendingLines(storage, histories.get(i)));
             }
             return Positions.of(positions);
         });
@@ -96,6 +105,29 @@ public final class Pruner {
             position = isTimeValid ? extent.lastPosition() : position;
         }
         return position;
+    }
+
+    /** Returns the start of the first block with an unresolved pending line. A rebuild takes such lines from the history. */
+    private static long findPositionBeforePendingLines(ArchiveStorage storage, List<Extent> extents)
+            throws IOException {
+        Map<Identity, Long> positionByResolution = new HashMap<>();
+        Set<Identity> resolutions = new HashSet<>();
+        for (Extent extent : extents) {
+            if (PendingLines.isRelevantBlock(storage.readHeader(extent))) {
+                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
+                    Identity identity = recorded.request().identity();
+                    if (identity.till().equals(PendingLine.TILL)) {
+                        resolutions.add(identity);
+                    } else if (recorded.request().operation() instanceof Operation.Delivery delivery) {
+                        PendingLines.listLines(identity, delivery)
+                                .forEach(line -> positionByResolution.putIfAbsent(
+                                        PendingLines.computeResolutionIdentity(line), extent.afterPosition()));
+                    }
+                });
+            }
+        }
+        positionByResolution.keySet().removeAll(resolutions);
+        return positionByResolution.values().stream().reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** A stale replica has an older checkpoint, which only delays the deletion. */

@@ -121,7 +121,7 @@ final class Shard {
         accounts = new Accounts(table, sessions, refills, watchedKeys, records, restores, clock, settings);
         denials = new Denials(sessions, grants, settings);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
-        settlement = new Settlement(table, sessions, recalls, catalog, records);
+        settlement = new Settlement(table, sessions, recalls, catalog, records, restores, settings);
         adjustments = new Adjustments(
                 catalog, refills, stockRecords, foundLimits, watchedKeys, records, restores, settings, clock);
         counts = new Counts(
@@ -173,6 +173,7 @@ final class Shard {
         CommandResult.Builder result = dispatchCommand(command);
         sessions.setDeliveryPriority(DeliveryPriority.PROMPT);
         sessions.setMustKeepDirectiveOrder(true);
+        settlement.listResumableKeys().forEach(this::touchKey);
         watchedKeys.reviewTouched(this::reviewKey);
         sessions.finishCommand();
         return result.setLedgerIndex(index).build();

@@ -8,7 +8,6 @@ import com.valmere.escrow.protocol.PendingLine;
 import com.valmere.escrow.protocol.PendingLines;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
-import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.protocol.wire.PendingDeliveryLine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,7 +24,7 @@ final class PendingLineScanner {
 
     List<PendingDeliveryLine> findUnresolvedLines(ArchiveStorage storage, List<Extent> extents) throws IOException {
         for (Extent extent : extents) {
-            if (isRelevant(storage.readHeader(extent))) {
+            if (PendingLines.isRelevantBlock(storage.readHeader(extent))) {
                 storage.openExtent(extent, 0).forEachRemaining(this::addOperation);
             }
         }
@@ -56,12 +55,6 @@ final class PendingLineScanner {
                         .or(recorded ->
                                 neededIdentities.contains(recorded.request().identity())))
                 .toList();
-    }
-
-    private static boolean isRelevant(BlockHeader header) {
-        return header.getPendingLineCount() > 0
-                || header.getTillsList().stream()
-                        .anyMatch(range -> range.getTill().equals(PendingLine.TILL));
     }
 
     private void addOperation(RecordedOperation recorded) {

@@ -1,6 +1,7 @@
 package com.valmere.escrow.store.log;
 
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.RestartPoints;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.protocol.wire.TillRange;
 import com.valmere.escrow.protocol.wire.VoidedIdentity;
@@ -181,11 +182,11 @@ public final class EventLog {
      * Moves the log to the restart point's position, and counts the restart point's identities as expired.
      *
      * @param retainsOutcomes whether the records so far stay for their retention period, or expire at once
-     * @param isDiverged whether the hubs are known to have events that this log lacks
+     * @param hasOtherBranch whether the hubs may have events that this log lacks
      */
     public void restartLog(
-            RestartPoint restartPoint, long retentionTimeMs, boolean retainsOutcomes, boolean isDiverged) {
-        if (retainsOutcomes && (isDiverged || restartPoint.getArchivedPosition() != getPosition())) {
+            RestartPoint restartPoint, long retentionTimeMs, boolean retainsOutcomes, boolean hasOtherBranch) {
+        if (retainsOutcomes && hasOtherBranch) {
             forkedPosition = getPosition();
         }
         try {
@@ -229,8 +230,17 @@ public final class EventLog {
 
     /** Returns whether the hubs that offer {@code restartPoint} have salvaged this log through its last record. */
     public boolean isSalvagedBy(RestartPoint restartPoint) {
+        return restartPoint.getSalvagedLogIdsList().contains(readLogId());
+    }
+
+    /** Returns whether the salvage has found that the history of {@code restartPoint} has no operation of another branch. */
+    public boolean isSoleBranchOf(RestartPoint restartPoint) {
+        return restartPoint.getSalvagedLogIdsList().contains(RestartPoints.formatSoleBranchId(readLogId()));
+    }
+
+    private String readLogId() {
         try {
-            return restartPoint.getSalvagedLogIdsList().contains(createReader().readLogId());
+            return createReader().readLogId();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

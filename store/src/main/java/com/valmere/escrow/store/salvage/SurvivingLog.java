@@ -46,18 +46,30 @@ public final class SurvivingLog implements SalvageSource {
     private final @Nullable RecentConflicts conflicts;
     private final Doubts doubts;
 
+    /** The requests that the running store completes after its restart, so that a salvage must not count them. */
+    private final List<RequestKey> retainedIntents;
+
     /** Call it on the thread that owns {@code state}. Only an old copy's pending intents can have been answered. */
     SurvivingLog(int store, StoreState state) {
         this(
                 store,
                 state.getLog().createSalvageReader(),
                 state,
-                state.getDivergence().getLastPosition() > 0 ? Doubts.NONE.withPendingIntents(state) : Doubts.NONE);
+                state.getDivergence().getLastPosition() > 0 ? Doubts.NONE.withPendingIntents(state) : Doubts.NONE,
+                state.listRetainedIntents().stream()
+                        .map(intent -> RequestKey.of(intent.getOutcome()))
+                        .toList());
     }
 
     /** Without a {@code state}, the pages name no skus, so the hubs cannot verify their item keys. */
     SurvivingLog(int store, LogReader reader, @Nullable StoreState state, Doubts doubts) {
+        this(store, reader, state, doubts, List.of());
+    }
+
+    private SurvivingLog(
+            int store, LogReader reader, @Nullable StoreState state, Doubts doubts, List<RequestKey> retainedIntents) {
         this.store = store;
+        this.retainedIntents = retainedIntents;
         this.reader = reader;
         this.skuOfKey = state == null ? _ -> Optional.empty() : captureSkus(state);
         this.divergence = state == null ? Divergence.getDefaultInstance() : state.getDivergence();
@@ -70,6 +82,7 @@ public final class SurvivingLog implements SalvageSource {
 
     private SurvivingLog(SurvivingLog original, Doubts doubts) {
         this.store = original.store;
+        this.retainedIntents = original.retainedIntents;
         this.reader = original.reader;
         this.skuOfKey = original.skuOfKey;
         this.divergence = original.divergence;
@@ -105,6 +118,7 @@ public final class SurvivingLog implements SalvageSource {
         requests.stream()
                 .filter(key -> conflicts != null && conflicts.hasRequest(key.identity(), key.fingerprint()))
                 .forEach(settled::add);
+        requests.stream().filter(retainedIntents::contains).forEach(settled::add);
         // The state of a damaged log may precede its last events.
         boolean areConflictsKnown = conflicts != null
                 && !conflicts.isFull()

@@ -6,7 +6,6 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.OperationRule;
-import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.log.Effects;
 import com.valmere.escrow.store.log.RequestCodec;
@@ -291,22 +290,9 @@ final class Evaluation {
         if (state.getIntents().isFull()) {
             return Result.Rejected.QUEUE_FULL;
         }
-        long key = getIntentKey(request);
-        long position = state.getLog().getPosition() + 1;
-        state.appendRecord(LogRecord.newBuilder()
-                .setIntent(Intent.newBuilder()
-                        .setPosition(position)
-                        .setEpoch(state.getSessionOfKey(key).getEpoch())
-                        .setKey(key)
-                        .setAmount(request.getGiftCard().getAmount())));
-        outcome.setGiftCardCode(attempt.getGiftCardCode());
-        state.getIntents()
-                .addIntent(PendingIntent.newBuilder()
-                        .setPosition(position)
-                        .setOutcome(outcome)
-                        .build());
+        state.appendIntent(outcome.setGiftCardCode(attempt.getGiftCardCode()).build());
         state.getLog().reserveIdentity(identity);
-        return new Result.Undecided(state.getShard(key), false);
+        return new Result.Undecided(state.getShard(getIntentKey(request)), false);
     }
 
     private Result recordCharge() {
@@ -344,7 +330,7 @@ final class Evaluation {
         return shards;
     }
 
-    private static long getIntentKey(EncodedRequest request) {
+    static long getIntentKey(EncodedRequest request) {
         return request.hasGiftCard() ? request.getGiftCard().getKey() : request.getAccountKey();
     }
 }

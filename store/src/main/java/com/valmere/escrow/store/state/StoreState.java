@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.TillRequest;
 import com.valmere.escrow.protocol.wire.Divergence;
+import com.valmere.escrow.protocol.wire.Intent;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.replication.Snapshot;
 import com.valmere.escrow.store.log.Effects;
@@ -19,6 +20,7 @@ import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.LogSnapshot;
 import com.valmere.escrow.store.wire.Outcome;
+import com.valmere.escrow.store.wire.PendingIntent;
 import com.valmere.escrow.store.wire.Progress;
 import com.valmere.escrow.store.wire.SessionSnapshot;
 import com.valmere.escrow.store.wire.SpendingSnapshot;
@@ -282,13 +284,28 @@ public final class StoreState {
                 : isArchived;
     }
 
+    /** Returns the pending intents that a restart keeps. Those of an old copy are in doubt, so the salvage accepts them. */
+    public List<PendingIntent> listRetainedIntents() {
+        return isAtLeast(FormatVersion.V3) && divergence.getLastPosition() == 0
+                ? List.copyOf(intents.getIntents())
+                : List.of();
+    }
+
     /** Returns a state without slices or items that continues at {@code newRestartPoint}. It takes over the log. */
     StoreState restartFrom(RestartPoint newRestartPoint) {
-        log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), divergence.getLastPosition() > 0);
+        boolean isSoleBranch = isAtLeast(FormatVersion.V3) && log.isSoleBranchOf(newRestartPoint);
+        boolean hasOtherBranch = divergence.getLastPosition() > 0
+                || (newRestartPoint.getArchivedPosition() != log.getPosition() && !isSoleBranch);
+        log.restartLog(newRestartPoint, retentionTimeMs, isUpgraded(), hasOtherBranch);
         StoreSnapshot.Builder retained = StoreSnapshot.newBuilder()
                 .setFormatVersion(formatVersion)
                 .setRestartPoint(newRestartPoint.toBuilder().clearTills().clearPendingDeliveryLines())
-                .addAllPendingDeliveryLines(newRestartPoint.getPendingDeliveryLinesList());
+                .addAllIntents(listRetainedIntents())
+                // The restart point lacks the lines of pruned deliveries.
+                .addAllPendingDeliveryLines(
+                        isSoleBranch && !hasOtherBranch && hasConnected()
+                                ? pendingDeliveries.getLines()
+                                : newRestartPoint.getPendingDeliveryLinesList());
         StoreState restarted = createEmpty(retained, sessions.size(), log);
         restarted.sessions.forEach(session -> session.restartSession(newRestartPoint));
         restarted.retentionTimeMs = retentionTimeMs;
@@ -330,6 +347,22 @@ public final class StoreState {
         appendRecord(LogRecord.newBuilder().setOutcome(createOutcome(RequestCodec.encodeRequest(request))));
     }
 
+    /** Logs the intent of the request of {@code outcome}, which is recorded when the shard has decided it. */
+    void appendIntent(Outcome outcome) {
+        long key = Evaluation.getIntentKey(outcome.getRequest());
+        long position = log.getPosition() + 1;
+        appendRecord(LogRecord.newBuilder()
+                .setIntent(Intent.newBuilder()
+                        .setPosition(position)
+                        .setEpoch(getSessionOfKey(key).getEpoch())
+                        .setKey(key)
+                        .setAmount(outcome.getRequest().getGiftCard().getAmount())));
+        intents.addIntent(PendingIntent.newBuilder()
+                .setPosition(position)
+                .setOutcome(outcome)
+                .build());
+    }
+
     /** Logs a delivery for each pending line whose item is in the catalog. */
     void bookPendingLines() {
         pendingDeliveries.bookKnownLines(catalog).forEach(this::appendOperation);
@@ -345,7 +378,17 @@ public final class StoreState {
     }
 
     void finishRestartIfConnected() {
-        isRestarting &= getMode() != Mode.CONNECTED;
+        if (!isRestarting || getMode() != Mode.CONNECTED) {
+            return;
+        }
+        isRestarting = false;
+        // A connected store has applied every earlier decision, so no shard has decided these intents.
+        for (PendingIntent intent : List.copyOf(intents.getIntents())) {
+            if (intent.getPosition() < restartPoint.getPosition()) {
+                intents.removeIntent(intent.getPosition());
+                appendIntent(intent.getOutcome());
+            }
+        }
     }
 
     void releaseChargesIfConnected() {

@@ -152,6 +152,11 @@ public final class Restores {
         return getFirstEpoch(store) == REPLAYING;
     }
 
+    /** Returns whether the reports of {@code store} in {@code epoch} can have operations that the lost ledger had merged. */
+    public boolean isReplayEpoch(int store, long epoch) {
+        return epoch <= getFirstEpoch(store);
+    }
+
     private long getFirstEpoch(int store) {
         return firstEpochByStore.getOrDefault(store, recordedAtMs == 0 ? 0 : REPLAYING);
     }

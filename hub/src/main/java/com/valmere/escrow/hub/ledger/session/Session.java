@@ -50,6 +50,7 @@ public final class Session implements Holder {
     private boolean isRetired;
     private boolean hasMissedDirective;
     private int openClaimCount;
+    private int deferredClaimCount;
     private int accountSliceCount;
     private long chargedSizeBytes;
     private long retainedSizeBytes;
@@ -127,7 +128,7 @@ public final class Session implements Holder {
 
     /** Returns whether the mode changed. */
     boolean finishRecoveryIfSettled() {
-        boolean isSettled = openClaimCount == 0 && directives.getAppliedNumber() >= lastFenceDirective;
+        boolean isSettled = openClaimCount == deferredClaimCount && directives.getAppliedNumber() >= lastFenceDirective;
         if (mode != SessionMode.SESSION_MODE_RECOVERY || !isSettled) {
             return false;
         }
@@ -186,6 +187,11 @@ public final class Session implements Holder {
     public void addOpenClaims(int count) {
         checkTransition(openClaimCount + count >= 0, "close a claim that is not open");
         openClaimCount += count;
+    }
+
+    /** Counts open claims that do not keep the session in recovery. Derived from the claims, so not part of the image. */
+    public void addDeferredClaims(int count) {
+        deferredClaimCount += count;
     }
 
     /** Returns the number of accounts of which the store holds a slice. */

@@ -126,7 +126,7 @@ public record ReportMerger(
                     .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
         }
-        sessionCommands.restartSession(session, epoch);
+        sessionCommands.restartSession(session, epoch, parts.counts().settings());
         if (!keepsSlices) {
             sessionCommands
                     .dropSlices(session, true)

@@ -162,7 +162,7 @@ public record SessionCommands(
             return Results.of(CommandResult.Status.STATUS_NOT_FOUND);
         }
         if (command.getEpoch() > session.getEpoch()) {
-            restartSession(session, command.getEpoch());
+            restartSession(session, command.getEpoch(), settings);
             // From version 3 on, the store keeps its slices: it sells until it learns of the fence.
             if (!settings.isAtLeast(FormatVersion.V3)) {
                 dropSlices(session, settings.isVersion1());
@@ -171,12 +171,21 @@ public record SessionCommands(
         return Results.ofOk();
     }
 
-    /** Leaves the session of a lost store partitioned in {@code epoch}, with no directive. It keeps its slices. */
-    void restartSession(Session session, long epoch) {
-        session.getDirectives().cancelAll();
+    /**
+     * Leaves the session of a lost store partitioned in {@code epoch}. It keeps its slices, and from version 3 on its
+     * decisions, because a restarted store keeps its pending intents.
+     */
+    void restartSession(Session session, long epoch, Settings settings) {
+        List<PendingDirective> cancelled = session.getDirectives().cancelAll();
         session.getDirectives().restore(0, List.of());
         session.setHasStockRecords(false);
         session.beginEpoch(epoch);
+        if (settings.isAtLeast(FormatVersion.V3) && !session.isRetiring()) {
+            cancelled.stream()
+                    .map(PendingDirective::getDirective)
+                    .filter(Directive::hasDecision)
+                    .forEach(directive -> session.getDirectives().add(directive.toBuilder()));
+        }
         expireSession(session);
         session.missDirectiveIfPartitioned();
     }

@@ -3,7 +3,9 @@ package com.valmere.escrow.hub.ledger.settlement;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.ledger.allocation.Recalls;
 import com.valmere.escrow.hub.ledger.catalog.Catalog;
+import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
+import com.valmere.escrow.hub.ledger.session.Restores;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -13,9 +15,12 @@ import com.valmere.escrow.hub.ledger.table.Quantities;
 import com.valmere.escrow.hub.wire.ClaimImage;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +32,9 @@ import java.util.List;
  * <p>The store whose report reveals a deficit opens a claim. If recalls clear the deficit, there was no overrun.
  * Otherwise the claim waits until the stores that held the key have released it or are partitioned; only then is the
  * overrun known, and the command that closes the claim writes its one compensation.
+ *
+ * <p>After a restore, a store that is still replaying may bring the credits that another one has spent. Until no store is, such a
+ * claim is <em>deferred</em>: it stays open, but its store can connect.
  */
 public final class Settlement {
     /** A possible overrun. */
@@ -35,6 +43,7 @@ public final class Settlement {
         final long epoch;
         final BitSet awaitedStores;
         long spent;
+        boolean isDeferred;
 
         Claim(Session session, long epoch, BitSet awaitedStores) {
             this.session = session;
@@ -43,23 +52,45 @@ public final class Settlement {
         }
     }
 
+    /** Marks a deferred claim in {@code ClaimImage.awaited_stores}. Store numbers start at 1. */
+    private static final int DEFERRED_BIT = 0;
+
     private final EscrowTable table;
     private final Sessions sessions;
     private final Recalls recalls;
     private final Catalog catalog;
     private final Records records;
+    private final Restores restores;
+    private final Settings settings;
+    private int deferredClaimCount;
     private final Long2ObjectMap<List<Claim>> claimsByKey = new Long2ObjectOpenHashMap<>();
 
-    public Settlement(EscrowTable table, Sessions sessions, Recalls recalls, Catalog catalog, Records records) {
+    public Settlement(
+            EscrowTable table,
+            Sessions sessions,
+            Recalls recalls,
+            Catalog catalog,
+            Records records,
+            Restores restores,
+            Settings settings) {
         this.table = table;
         this.sessions = sessions;
         this.recalls = recalls;
         this.catalog = catalog;
         this.records = records;
+        this.restores = restores;
+        this.settings = settings;
     }
 
     public boolean hasClaims(long key) {
         return claimsByKey.containsKey(key);
+    }
+
+    /** Returns the keys that need a review because the last replay has ended. */
+    public LongList listResumableKeys() {
+        return deferredClaimCount > 0 && !restores.isAnyStoreReplaying()
+                ? new LongArrayList(claimsByKey.keySet())
+                : LongList.of();
     }
 
     void openClaimIfInDeficit(Escrow escrow, Session session) {
@@ -96,7 +127,8 @@ public final class Settlement {
         BitSet liveHolderStores = toStoreSet(liveHolders);
         for (Claim claim : List.copyOf(claims)) {
             claim.awaitedStores.and(liveHolderStores);
-            if (!isWaiting(claim)) {
+            setDeferred(claim, !isWaiting(claim) && mayLackCredits(escrow, claim, claims));
+            if (!isWaiting(claim) && !claim.isDeferred) {
                 compensateClaim(escrow, claim);
                 closeClaim(escrow.getKey(), claim);
             }
@@ -108,6 +140,34 @@ public final class Settlement {
         } else if (!claims.isEmpty()) {
             recallForDeficit(escrow, liveHolders);
         }
+    }
+
+    private boolean mayLackCredits(Escrow escrow, Claim claim, List<Claim> claimsOfKey) {
+        return settings.isAtLeast(FormatVersion.V3)
+                && escrow.getOverrun() > 0
+                && (restores.isReplayEpoch(claim.session.getStore(), claim.epoch)
+                        || claimsOfKey.stream().anyMatch(other -> other.isDeferred))
+                && restores.isAnyStoreReplaying();
+    }
+
+    private void setDeferred(Claim claim, boolean isDeferred) {
+        if (claim.isDeferred != isDeferred) {
+            markDeferred(claim, isDeferred);
+            sessions.markForReview(claim.session);
+        }
+    }
+
+    private void markDeferred(Claim claim, boolean isDeferred) {
+        int change = isDeferred ? 1 : -1;
+        claim.isDeferred = isDeferred;
+        deferredClaimCount += change;
+        claim.session.addDeferredClaims(change);
+    }
+
+    private static ByteString encodeAwaitedStores(Claim claim) {
+        BitSet bits = (BitSet) claim.awaitedStores.clone();
+        bits.set(DEFERRED_BIT, claim.isDeferred);
+        return ByteString.copyFrom(bits.toByteArray());
     }
 
     private static boolean isWaiting(Claim claim) {
@@ -190,6 +250,7 @@ public final class Settlement {
     private void closeClaim(long key, Claim claim) {
         List<Claim> claims = claimsByKey.get(key);
         claims.remove(claim);
+        setDeferred(claim, false);
         if (claims.isEmpty()) {
             claimsByKey.remove(key);
         }
@@ -209,7 +270,7 @@ public final class Settlement {
                                 .setStore(claim.session.getStore())
                                 .setEpoch(claim.epoch)
                                 .setSpent(claim.spent)
-                                .setAwaitedStores(ByteString.copyFrom(claim.awaitedStores.toByteArray())))));
+                                .setAwaitedStores(encodeAwaitedStores(claim)))));
     }
 
     public void restoreFrom(LedgerImage image) {
@@ -217,6 +278,10 @@ public final class Settlement {
             BitSet awaitedStores = BitSet.valueOf(claimImage.getAwaitedStores().asReadOnlyByteBuffer());
             Claim claim = new Claim(sessions.get(claimImage.getStore()), claimImage.getEpoch(), awaitedStores);
             claim.spent = claimImage.getSpent();
+            if (awaitedStores.get(DEFERRED_BIT)) {
+                awaitedStores.clear(DEFERRED_BIT);
+                markDeferred(claim, true);
+            }
             addClaim(claimImage.getKey(), claim);
         }
     }
