@@ -23,6 +23,12 @@ final class Dialer {
     private static final long MIN_BACKOFF_MS = 25;
     private static final long MAX_BACKOFF_MS = 500;
 
+    /**
+     * After an attempt whose TCP connection is established. Each such attempt sends a handshake, and one every {@link
+     * #MAX_BACKOFF_MS} from each node of a store to each hub would saturate a slow link, so that none finishes.
+     */
+    private static final long MIN_HANDSHAKE_INTERVAL_MS = 4_000;
+
     private final NettyEventLoop loop;
     private final Address address;
     private final HostResolver resolver;
@@ -32,6 +38,7 @@ final class Dialer {
     private final List<Channel> attempts = new ArrayList<>();
     private EventLoop.@Nullable Timer backoffTimer;
     private long backoffMs = MIN_BACKOFF_MS;
+    private long lastAttemptTimeMs;
 
     /** {@code retryListener} runs when another attempt is allowed, and calls {@link #dial} if it still needs one. */
     Dialer(
@@ -54,6 +61,11 @@ final class Dialer {
             return;
         }
         setBackoffTimer(MAX_BACKOFF_MS);
+        long nowMs = loop.getMonotonicTimeMs();
+        if (nowMs - lastAttemptTimeMs < MIN_HANDSHAKE_INTERVAL_MS && attempts.stream().anyMatch(Channel::isActive)) {
+            return;
+        }
+        lastAttemptTimeMs = nowMs;
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             connect(address.resolve());
         } else {

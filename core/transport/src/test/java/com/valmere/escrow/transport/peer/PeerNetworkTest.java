@@ -211,6 +211,24 @@ class PeerNetworkTest {
     }
 
     @Test
+    void spacesHandshakesThatGetNoAnswer() throws Exception {
+        TestNode hub = new TestNode(HUB);
+        TestNode store = new TestNode(STORE);
+        try (TestProxy proxy = new TestProxy(hub.address)) {
+            store.addresses.put(HUB, proxy.address);
+            proxy.cut();
+            long startNs = System.nanoTime();
+
+            waitUntil(() -> {
+                store.send(HUB, Channel.SESSION, "report");
+                return proxy.connectionCount.get() >= 3;
+            });
+
+            assertThat(System.nanoTime() - startNs).isGreaterThan(3_000_000_000L);
+        }
+    }
+
+    @Test
     void reportsAClosedAndThenARefusedConnection() throws Exception {
         TestNode hub = new TestNode(HUB);
         TestNode store = new TestNode(STORE).addRoute(hub);
