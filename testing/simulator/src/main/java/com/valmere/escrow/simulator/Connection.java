@@ -24,6 +24,22 @@ final class Connection {
         return backlogUs <= 0 ? 0 : backlogUs * bytesPerSecond / MICROS_PER_SECOND;
     }
 
+    /** Empties the queues. {@link #retainArrival} then restores the order behind the messages that have left them. */
+    void clearQueues() {
+        urgentDrainTimeUs = 0;
+        bulkDrainTimeUs = 0;
+        urgentArrivalTimeUs = 0;
+        bulkArrivalTimeUs = 0;
+    }
+
+    void retainArrival(boolean isBulk, long arrivalTimeUs) {
+        if (isBulk) {
+            bulkArrivalTimeUs = Math.max(bulkArrivalTimeUs, arrivalTimeUs);
+        } else {
+            urgentArrivalTimeUs = Math.max(urgentArrivalTimeUs, arrivalTimeUs);
+        }
+    }
+
     /** Queues a message, and returns when it arrives: never before an earlier message of the same priority. */
     long enqueue(long nowUs, boolean isBulk, int sizeBytes, long bytesPerSecond, long latencyUs) {
         long durationUs = sizeBytes * MICROS_PER_SECOND / bytesPerSecond;

@@ -6,12 +6,15 @@ import com.valmere.escrow.runtime.Network;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Carries messages between simulated processes. By default every link is {@link LinkConditions#LOCAL}. */
 public final class SimulatedNetwork {
@@ -27,13 +30,55 @@ public final class SimulatedNetwork {
         boolean isCarried(NodeId sender, NodeId recipient, Channel channel, ByteString payload);
     }
 
+    /** A message that has not yet arrived. */
+    private final class Transmission {
+        final Connection connection;
+        final Channel channel;
+        final ByteString payload;
+        final long sendTimeUs = simulator.getTimeUs();
+        final long latencyUs;
+        /** The delay of each copy after the arrival time. */
+        final List<Long> copyDelaysUs = new ArrayList<>();
+
+        long bytesPerSecond;
+        long arrivalTimeUs;
+        int enqueueCount;
+
+        Transmission(Connection connection, Channel channel, ByteString payload, long latencyUs) {
+            this.connection = connection;
+            this.channel = channel;
+            this.payload = payload;
+            this.latencyUs = latencyUs;
+        }
+
+        boolean isQueued() {
+            return arrivalTimeUs - latencyUs > simulator.getTimeUs();
+        }
+
+        /** Cancels the deliveries of an earlier call. */
+        void enqueue(long newBytesPerSecond) {
+            int expectedEnqueueCount = ++enqueueCount;
+            bytesPerSecond = newBytesPerSecond;
+            arrivalTimeUs =
+                    connection.enqueue(simulator.getTimeUs(), channel.isBulk(), payload.size(), bytesPerSecond, latencyUs);
+            for (long delayUs : copyDelaysUs) {
+                simulator.scheduleAt(arrivalTimeUs + delayUs, () -> {
+                    if (enqueueCount == expectedEnqueueCount) {
+                        transmissions.remove(this);
+                        deliver(connection, channel, payload, sendTimeUs);
+                    }
+                });
+            }
+        }
+    }
+
     private final Simulator simulator;
     private final RandomGenerator random;
     private final List<BiPredicate<NodeId, NodeId>> cuts = new ArrayList<>();
     private final List<MessageFilter> filters = new ArrayList<>();
     private final Map<NodeId, Long> resetTimeUsByRecipient = new HashMap<>();
     private BiFunction<NodeId, NodeId, LinkConditions> conditions = (_, _) -> LinkConditions.LOCAL;
-    private long lastArrivalTimeUs;
+    private final Set<Transmission> transmissions = new LinkedHashSet<>();
 
     SimulatedNetwork(Simulator simulator, RandomGenerator random) {
         this.simulator = simulator;
@@ -41,12 +86,28 @@ public final class SimulatedNetwork {
     }
 
     public void setConditions(LinkConditions allLinks) {
-        conditions = (_, _) -> allLinks;
+        setConditions((_, _) -> allLinks);
     }
 
-    /** Sets the conditions as a function of sender and recipient, which is called for each message. */
+    /** Sets the conditions as a function of sender and recipient, which is called for each message. The queue of a link that becomes faster drains at the new rate. */
     public void setConditions(BiFunction<NodeId, NodeId, LinkConditions> conditionsByLink) {
         conditions = conditionsByLink;
+        Set<Connection> fasterConnections = transmissions.stream()
+                .filter(transmission -> transmission.isQueued() && getRate(transmission.connection) > transmission.bytesPerSecond)
+                .map(transmission -> transmission.connection)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        fasterConnections.forEach(Connection::clearQueues);
+        for (Transmission transmission : transmissions) {
+            Connection connection = transmission.connection;
+            if (!fasterConnections.contains(connection)) {
+                continue;
+            }
+            if (transmission.isQueued()) {
+                transmission.enqueue(getRate(connection));
+            } else {
+                connection.retainArrival(transmission.channel.isBulk(), transmission.arrivalTimeUs);
+            }
+        }
     }
 
     /** Silently drops traffic, including what is in flight, while {@code isCut(sender, recipient)} is true. */
@@ -76,9 +137,9 @@ public final class SimulatedNetwork {
         cuts.clear();
     }
 
-    /** Returns when the messages that are now queued will have arrived. They keep the rate at which they were queued. */
+    /** Returns when the messages that are now queued will have arrived. */
     public long getDrainTimeMs() {
-        return lastArrivalTimeUs / 1_000;
+        return transmissions.stream().mapToLong(transmission -> transmission.arrivalTimeUs).max().orElse(0) / 1_000;
     }
 
     void transmit(Connection connection, Channel channel, ByteString payload) {
@@ -95,15 +156,13 @@ public final class SimulatedNetwork {
             return;
         }
         long latencyUs = link.latencyUs() + random.nextLong(link.jitterUs() + 1);
-        long arrivalTimeUs =
-                connection.enqueue(nowUs, channel.isBulk(), payload.size(), link.bytesPerSecond(), latencyUs);
-        lastArrivalTimeUs = Math.max(lastArrivalTimeUs, arrivalTimeUs);
-        Runnable delivery = () -> deliver(connection, channel, payload, nowUs);
-        long holdUs = drawBoolean(link.reorderProbability()) ? drawReorderDelayUs(link) : 0;
-        simulator.scheduleAt(arrivalTimeUs + holdUs, delivery);
+        Transmission transmission = new Transmission(connection, channel, payload, latencyUs);
+        transmission.copyDelaysUs.add(drawBoolean(link.reorderProbability()) ? drawReorderDelayUs(link) : 0);
         if (drawBoolean(link.duplicateProbability())) {
-            simulator.scheduleAt(arrivalTimeUs + drawReorderDelayUs(link), delivery);
+            transmission.copyDelaysUs.add(drawReorderDelayUs(link));
         }
+        transmissions.add(transmission);
+        transmission.enqueue(link.bytesPerSecond());
     }
 
     void transmitClose(Connection connection) {
@@ -129,6 +188,10 @@ public final class SimulatedNetwork {
             long latencyUs = conditions.apply(stoppedNode, peer).latencyUs();
             simulator.scheduleAt(simulator.getTimeUs() + latencyUs, () -> process.receiveDisconnect(stoppedNode));
         }
+    }
+
+    private long getRate(Connection connection) {
+        return conditions.apply(connection.sender, connection.recipient).bytesPerSecond();
     }
 
     private boolean isCut(NodeId sender, NodeId recipient) {

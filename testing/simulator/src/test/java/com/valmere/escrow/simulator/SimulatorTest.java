@@ -73,6 +73,20 @@ class SimulatorTest {
     }
 
     @Test
+    void aQueueDrainsInOrderAtTheNewRateWhenAThrottleEnds() {
+        simulator.getNetwork().setConditions(LinkConditions.LOCAL.withBytesPerSecond(1_000));
+        hub.network().subscribe(Channel.SESSION, (_, payload) -> trace.add(payload.size() + " at " + simulator.getTimeMs()));
+        store.network().send(hub.id(), Channel.SESSION, ByteString.copyFrom(new byte[100_000]));
+        simulator.runFor(1_000);
+
+        simulator.getNetwork().setConditions(LinkConditions.LOCAL.withBytesPerSecond(1_000_000));
+        store.network().send(hub.id(), Channel.SESSION, ByteString.copyFrom(new byte[10_000]));
+        simulator.runFor(200_000);
+
+        assertThat(trace).containsExactly("100000 at 1100", "10000 at 1110");
+    }
+
+    @Test
     void routesDecodeParametersAndMapFailures() {
         Routes routes = storeHost.getRoutes();
         routes.add(
