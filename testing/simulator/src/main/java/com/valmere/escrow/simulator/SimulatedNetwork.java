@@ -59,8 +59,8 @@ public final class SimulatedNetwork {
         void enqueue(long newBytesPerSecond) {
             int expectedEnqueueCount = ++enqueueCount;
             bytesPerSecond = newBytesPerSecond;
-            arrivalTimeUs =
-                    connection.enqueue(simulator.getTimeUs(), channel.isBulk(), payload.size(), bytesPerSecond, latencyUs);
+            arrivalTimeUs = connection.enqueue(
+                    simulator.getTimeUs(), channel.isBulk(), payload.size(), bytesPerSecond, latencyUs);
             for (long delayUs : copyDelaysUs) {
                 simulator.scheduleAt(arrivalTimeUs + delayUs, () -> {
                     if (enqueueCount == expectedEnqueueCount) {
@@ -93,7 +93,8 @@ public final class SimulatedNetwork {
     public void setConditions(BiFunction<NodeId, NodeId, LinkConditions> conditionsByLink) {
         conditions = conditionsByLink;
         Set<Connection> fasterConnections = transmissions.stream()
-                .filter(transmission -> transmission.isQueued() && getRate(transmission.connection) > transmission.bytesPerSecond)
+                .filter(transmission ->
+                        transmission.isQueued() && getRate(transmission.connection) > transmission.bytesPerSecond)
                 .map(transmission -> transmission.connection)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         fasterConnections.forEach(Connection::clearQueues);
@@ -139,7 +140,11 @@ public final class SimulatedNetwork {
 
     /** Returns when the messages that are now queued will have arrived. */
     public long getDrainTimeMs() {
-        return transmissions.stream().mapToLong(transmission -> transmission.arrivalTimeUs).max().orElse(0) / 1_000;
+        return transmissions.stream()
+                        .mapToLong(transmission -> transmission.arrivalTimeUs)
+                        .max()
+                        .orElse(0)
+                / 1_000;
     }
 
     void transmit(Connection connection, Channel channel, ByteString payload) {

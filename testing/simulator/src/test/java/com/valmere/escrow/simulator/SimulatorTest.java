@@ -75,7 +75,8 @@ class SimulatorTest {
     @Test
     void aQueueDrainsInOrderAtTheNewRateWhenAThrottleEnds() {
         simulator.getNetwork().setConditions(LinkConditions.LOCAL.withBytesPerSecond(1_000));
-        hub.network().subscribe(Channel.SESSION, (_, payload) -> trace.add(payload.size() + " at " + simulator.getTimeMs()));
+        hub.network()
+                .subscribe(Channel.SESSION, (_, payload) -> trace.add(payload.size() + " at " + simulator.getTimeMs()));
         store.network().send(hub.id(), Channel.SESSION, ByteString.copyFrom(new byte[100_000]));
         simulator.runFor(1_000);
 

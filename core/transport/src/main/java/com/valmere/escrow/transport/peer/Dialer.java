@@ -62,7 +62,8 @@ final class Dialer {
         }
         setBackoffTimer(MAX_BACKOFF_MS);
         long nowMs = loop.getMonotonicTimeMs();
-        if (nowMs - lastAttemptTimeMs < MIN_HANDSHAKE_INTERVAL_MS && attempts.stream().anyMatch(Channel::isActive)) {
+        if (nowMs - lastAttemptTimeMs < MIN_HANDSHAKE_INTERVAL_MS
+                && attempts.stream().anyMatch(Channel::isActive)) {
             return;
         }
         lastAttemptTimeMs = nowMs;
