@@ -1,10 +1,10 @@
 package com.valmere.escrow.hub.discrepancy;
 
+import com.valmere.escrow.hub.archive.query.MergedPositions;
+import com.valmere.escrow.hub.archive.query.MergedPositions.MergedPosition;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.transfer.SourcePositions;
 import com.valmere.escrow.hub.routing.LedgerClient;
-import com.valmere.escrow.hub.routing.MergedPositions;
-import com.valmere.escrow.hub.routing.MergedPositions.MergedPosition;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.Futures;

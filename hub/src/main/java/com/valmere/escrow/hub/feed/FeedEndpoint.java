@@ -2,11 +2,11 @@ package com.valmere.escrow.hub.feed;
 
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.archive.query.HistoryClient;
+import com.valmere.escrow.hub.archive.query.MergedPositions;
+import com.valmere.escrow.hub.archive.query.MergedPositions.MergedPosition;
 import com.valmere.escrow.hub.http.ObjectReader;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
-import com.valmere.escrow.hub.routing.MergedPositions;
-import com.valmere.escrow.hub.routing.MergedPositions.MergedPosition;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.HistoryRequest;
 import com.valmere.escrow.protocol.Keys;

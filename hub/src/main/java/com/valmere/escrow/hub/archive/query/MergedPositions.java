@@ -1,6 +1,7 @@
-package com.valmere.escrow.hub.routing;
+package com.valmere.escrow.hub.archive.query;
 
 import com.valmere.escrow.hub.ledger.session.Generations;
+import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.SessionView;
