@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An identity has one outcome, which every later request and read at its store returns. */
 record OutcomeChecks(History history, Report report) {
@@ -132,12 +134,20 @@ record OutcomeChecks(History history, Report report) {
         Optional<Operation> operation = history.findOperation(Identity.parse(read.request()));
         boolean isCurrent = read.isSuccess()
                 ? operation
-                        .filter(known -> known.outcome().response().equals(read.response()))
+                        .filter(known -> getExpectedRead(known.outcome().response(), read.response())
+                                .equals(read.response()))
                         .isPresent()
                 : operation
                         .filter(known -> known.getAnsweredUs() < read.startUs())
                         .isEmpty();
         report.checkFact(Rule.STORE_READ_IS_CURRENT, isCurrent, () -> read + " contradicts " + operation);
+    }
+
+    /** Releases from 0.3.0 on omit the code of an issued gift card from a read, with the fields that would allow its replay. */
+    private static JsonNode getExpectedRead(JsonNode outcome, JsonNode read) {
+        return Json.getText(outcome, "type").equals("gift_card_issue") && !read.has("code")
+                ? ((ObjectNode) outcome.deepCopy()).remove(List.of("code", "amount", "reference", "business_date"))
+                : outcome;
     }
 
     private void checkTillReads() {
