@@ -14,6 +14,9 @@ it at that position. In a backlog, a decrease that the store has released, or th
 once and is claimed. A salvage's recomputed count still replaces the counts that it reorders
 (`KeySumsBuilder.replaceCounts`).
 
+The first version applied only the released part at once, so a count could have two feed entries. The history checker found
+that, and a decrease now applies or waits as a whole.
+
 **Cost and limits.** Format version 3. A report has one more entry for each count and find, and ends after 4,000 of
 them. A store of version 2 sends no order, so its counts and finds are evaluated at its report's end until it is
 upgraded. A record that falls below zero and recovers within one report is not listed for a recount.

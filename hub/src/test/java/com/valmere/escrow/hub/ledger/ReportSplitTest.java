@@ -2,13 +2,16 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ItemView;
+import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.Report;
 import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,6 +50,29 @@ class ReportSplitTest {
                         .isEqualTo(expected);
             }
         }
+    }
+
+    @Test
+    void aCountThatReleasesLessThanItsDecreaseHasOneFeedEntry() {
+        ModelChain chain = new ModelChain(2);
+        long key = chain.addDeliveredItem(30);
+        chain.setOversellLimit(key, 0);
+        chain.sellUnits(chain.getStore(2), key, 10);
+        chain.cutStore(chain.getStore(1));
+        chain.getStore(2).credit(key, 40, true);
+        chain.runUntilConverged();
+
+        chain.getStore(1).count(key, 5);
+        chain.healStore(chain.getStore(1));
+
+        assertThat(chain.ledger
+                        .query(LedgerQuery.newBuilder()
+                                .setListFeed(ModelChain.FIRST_PAGE)
+                                .build())
+                        .getFeedEntriesList())
+                .filteredOn(FeedEntry::hasAdjustment)
+                .extracting(entry -> entry.getAdjustment().getQuantity())
+                .containsExactly(-25L);
     }
 
     private static StockState mergeRandomLog(int seed, Transfer transfer, IntSupplier partSizes) {

@@ -161,11 +161,11 @@ public record Counts(
     }
 
     /**
-     * Returns the part of a partitioned store's {@code decrease} that must not wait. A waiting removal stops at a balance
+     * Returns a partitioned store's {@code decrease} if it must not wait, and else 0, so that a count has one feed entry. A waiting removal stops at a balance
      * of zero, which would hide the overrun of the store's later sales.
      */
     private long getImmediateDecrease(Item item, Session session, long decrease, long released) {
-        return decrease > adjustments.getSettledBalance(item, session) ? decrease : Math.min(decrease, released);
+        return decrease > adjustments.getSettledBalance(item, session) || decrease <= released ? decrease : 0;
     }
 
     /** Evaluates only the last count and the finds after it, at the end of the report. */
