@@ -12,3 +12,6 @@ with the rows of the other shard applied.
 **Cost and limits.** Format version 3.
 
 **Test.** `RepeatedImportTest.aRowWithAnotherUnitIsSkippedAndNotRefused`.
+
+**Changed test.** `HubApiTest` asserted the 409 that made the import partial. It now asserts that the row is counted as differing,
+and changes nothing.

@@ -118,16 +118,17 @@ class HubApiTest {
     }
 
     @Test
-    void importNamesAnItemThatPutCreatedAndRefusesAnotherUnit() {
+    void importNamesAnItemThatPutCreatedAndSkipsAnotherUnit() {
         hubs.send("PUT", "/v1/items/ham", "{'name':'','unit':'each'}");
         hubs.send("PUT", "/v1/items/brie", "{'name':'','blocked':true}");
         hubs.send("POST", "/v1/imports/products", "{'rows':[{'sku':'brie','name':'Brie','unit':'gram','stock':9}]}");
         assertThat(hubs.get("/v1/items/brie").getText("unit")).isEqualTo("gram");
 
-        Response refusal = hubs.send(
+        Response skipped = hubs.send(
                 "POST", "/v1/imports/products", "{'rows':[{'sku':'ham','name':'Ham','unit':'gram','stock':900}]}");
-        assertThat(refusal.status()).isEqualTo(409);
-        assertThat(refusal.getText("detail")).contains("ham", "unit");
+        assertThat(skipped.getLong("applied_count")).isZero();
+        assertThat(skipped.getLong("differing_count")).isEqualTo(1);
+        assertThat(hubs.get("/v1/items/ham").getText("unit")).isEqualTo("each");
         hubs.importProduct("ham", 9);
 
         assertThat(hubs.get("/v1/items/ham").getText("name")).isEqualTo("Test");
