@@ -30,6 +30,8 @@ public final class KeySum {
 
     /** Units written off, and units of voided sales. */
     public long unsold;
+    /** The part of {@link #unsold} that voids sales from before the store's cut. */
+    public long earlierVoided;
     /** The signed change of the slice's standby part. */
     public long standbyChange;
     /** The signed change of the store's stock record, without the effect of counts. */

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.StockObservation;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public final class KeySumsBuilder {
     private final LongArrayList rows = new LongArrayList();
     private final long[] encodedRow = new long[SUM_COUNT];
     private final Long2ObjectOpenHashMap<List<StockObservation>> observationsByKey = new Long2ObjectOpenHashMap<>();
+    private final Long2LongOpenHashMap earlierVoidedByKey = new Long2LongOpenHashMap();
     private int observationCount;
 
     public KeySumsBuilder() {
@@ -85,6 +87,12 @@ public final class KeySumsBuilder {
 
     public void addUnsold(long key, long quantity) {
         addQuantity(key, UNSOLD, quantity);
+    }
+
+    public void addEarlierVoided(long key, long quantity) {
+        if (quantity != 0) {
+            earlierVoidedByKey.addTo(key, quantity);
+        }
     }
 
     public void addStandbyChange(long key, long quantity) {
@@ -179,6 +187,7 @@ public final class KeySumsBuilder {
         addAt(rowOffset + RELEASED, sum.released);
         addAt(rowOffset + OVERDRAFT, sum.overdraft);
         addAt(rowOffset + UNSOLD, sum.unsold);
+        addEarlierVoided(sum.key, sum.earlierVoided);
         addAt(rowOffset + STANDBY_CHANGE, sum.standbyChange);
         if (sum.isCarried) {
             addStockChange(sum.key, sum.stockChange);
@@ -222,6 +231,9 @@ public final class KeySumsBuilder {
                 writeSums(output, rowOffsetByKey.get(key));
                 if (observationsByKey.containsKey(key)) {
                     sums.addAllObservations(observationsByKey.get(key));
+                }
+                if (earlierVoidedByKey.containsKey(key)) {
+                    sums.addEarlierVoidedBuilder().setKey(key).setQuantity(earlierVoidedByKey.get(key));
                 }
                 previousKey = key;
             }

@@ -61,6 +61,9 @@ final class HistoryReport {
             forEachItem(lines, 1, (key, stock) -> keySums.addCount(key, stock, recorded.recordedAtMs()));
         } else if (operation instanceof Operation.Delivery delivery && delivery.reason() != DeliveryReason.TRANSFER) {
             forEachItem(delivery.lines(), 1, (key, _) -> keySums.markDelivered(key));
+        } else if (recorded.voidedSale() != null) {
+            // The history does not say whether the shard has merged the sale.
+            forEachItem(recorded.voidedSale().lines(), 1, keySums::addEarlierVoided);
         } else if (operation instanceof Operation.AccountSignup signup) {
             addIntent(recorded.position(), signup.accountKey(), 0);
         } else if (operation instanceof Operation.GiftCardIssue(Operation.GiftCardAmount card)) {

@@ -117,6 +117,7 @@ final class ReportBuilder {
             case RELEASED -> sums.addReleased(key, quantity);
             case OVERDRAFT -> sums.addOverdraft(key, quantity);
             case UNSOLD -> sums.addUnsold(key, quantity);
+            case EARLIER_VOIDED -> sums.addEarlierVoided(key, quantity);
             case STANDBY_CHANGE -> sums.addStandbyChange(key, quantity);
             case STOCK_CHANGE -> sums.addStockChange(key, quantity);
             case SPENT_STOCK -> sums.addSpentStock(key, quantity);

@@ -21,6 +21,7 @@ public final class Effects {
         RELEASED,
         OVERDRAFT,
         UNSOLD,
+        EARLIER_VOIDED,
         STANDBY_CHANGE,
         STOCK_CHANGE,
         /** {@link #SPENT} and the opposite {@link #STOCK_CHANGE}, so that a sale's line is one effect. */
@@ -103,6 +104,9 @@ public final class Effects {
         EncodedRequest sale = outcome.getVoidedSale();
         creditLines(sink, outcome, sale);
         addLines(sink, Sum.UNSOLD, sale);
+        if (outcome.getIsVoidedSaleEarlier()) {
+            addLines(sink, Sum.EARLIER_VOIDED, sale);
+        }
         addRefund(sink, outcome, sale, sale.getRedeemPoints());
         addEffect(sink, Sum.OVERDRAFT, sale.getAccountKey(), sale.getEarnPoints());
     }

@@ -21,7 +21,7 @@ record EffectApplier(Slices slices, StockRecords stockRecords, EventLog log) imp
             }
             case FOUND -> stockRecords.addFound(key, quantity);
             case COUNTED -> stockRecords.applyCount(key, quantity, log.getPosition());
-            case CREDITED, OVERDRAFT, UNSOLD, DELIVERED -> {}
+            case CREDITED, OVERDRAFT, UNSOLD, EARLIER_VOIDED, DELIVERED -> {}
         }
     }
 }

@@ -4,8 +4,11 @@ import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
+import com.valmere.escrow.protocol.Mode;
+import com.valmere.escrow.protocol.ModeCodec;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.wire.KeyQuantities;
+import com.valmere.escrow.store.log.Column;
 import com.valmere.escrow.store.wire.EncodedRequest;
 import com.valmere.escrow.store.wire.LogRecord;
 import com.valmere.escrow.store.wire.Outcome;
@@ -13,6 +16,7 @@ import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.ReturnedTotals;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,7 @@ final class Reversals {
         if (!original.getOutcome().hasRefusal()) {
             EncodedRequest sale = original.getOutcome().getRequest();
             outcome.setVoidedSale(sale).setOverdraft(getRestorableOverdraft(original));
+            outcome.setIsVoidedSaleEarlier(state.isAtLeast(FormatVersion.V3) && !isInPresentCut(original));
             restoredPoints = sale.getRedeemPoints();
         }
         return null;
@@ -159,6 +164,13 @@ final class Reversals {
     private boolean isMerged(LogRecord sale) {
         long accountKey = sale.getOutcome().getRequest().getAccountKey();
         return sale.getPosition() <= state.getSessionOfKey(accountKey).getMergedPosition();
+    }
+
+    private boolean isInPresentCut(LogRecord sale) {
+        return ModeCodec.decodeMode(sale.getOutcome().getMode()) == Mode.PARTITIONED
+                && LongStream.of(new Column(sale.getOutcome().getRequest().getItemKeys()).readAllValues())
+                        .allMatch(key ->
+                                sale.getPosition() > state.getSessionOfKey(key).getMergedPosition());
     }
 
     private boolean isVoided() {

@@ -1,7 +1,6 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -59,9 +58,7 @@ class BlockedItemTest extends SalvageFixture {
         simulator.getNetwork().healAll();
         simulator.runFor(SETTLE_TIME_MS);
 
-        // Expected to fail: the shard compares sold totals, which are net of voids.
-        assertThatThrownBy(() -> assertThat(listBlockedQuantities()).containsExactly(2))
-                .isInstanceOf(AssertionError.class);
+        assertThat(listBlockedQuantities()).containsExactly(2);
     }
 
     @Test

@@ -11,9 +11,12 @@ import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Lists what a reconnecting store has sold of blocked items. A connected store needs no check, because the request
@@ -25,7 +28,7 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
         if (session == null || report.getIsPartial() || isConnected(session, report)) {
             return merger.apply(report);
         }
-        CommandResult.Builder result = recordSales(session, () -> merger.apply(report));
+        CommandResult.Builder result = recordSales(session, report, () -> merger.apply(report));
         boolean isMerged =
                 session.getEpoch() == report.getEpoch() && session.getMergedPosition() == report.getEndPosition();
         if (isMerged && session.isLive()) {
@@ -37,20 +40,27 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
     /** Lists the sales that {@code rebuild} merges: those of {@code finalReport}, and those that a salvage has staged. */
     public CommandResult.Builder observeRebuild(Report finalReport, Supplier<CommandResult.Builder> rebuild) {
         Session session = sessions.find(finalReport.getStore());
-        return session == null || !settings.isAtLeast(FormatVersion.V3) ? rebuild.get() : recordSales(session, rebuild);
+        return session == null || !settings.isAtLeast(FormatVersion.V3)
+                ? rebuild.get()
+                : recordSales(session, finalReport, rebuild);
     }
 
     /**
      * Compares the blocked items' totals before and after {@code merge} runs, which adds no cost to the merge of other
-     * keys.
+     * keys. The voids of earlier sales are added back, because they would hide as many new sales.
      */
-    private CommandResult.Builder recordSales(Session session, Supplier<CommandResult.Builder> merge) {
+    private CommandResult.Builder recordSales(
+            Session session, Report lastReport, Supplier<CommandResult.Builder> merge) {
         List<Item> items = catalog.listBlockedItems(session);
         long[] oldSoldTotals = items.stream().mapToLong(Item::getSold).toArray();
         long afterPosition = session.getMergedPosition();
+        Long2LongMap voidedByKey = sumEarlierVoided(session, lastReport);
         CommandResult.Builder result = merge.get();
+        boolean isMerged = session.getMergedPosition() > afterPosition;
         for (int i = 0; i < items.size(); i++) {
-            long quantity = items.get(i).getSold() - oldSoldTotals[i];
+            long quantity = items.get(i).getSold()
+                    - oldSoldTotals[i]
+                    + (isMerged ? voidedByKey.get(items.get(i).getKey()) : 0);
             if (quantity > 0) {
                 records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
                         .setStore(session.getStore())
@@ -62,6 +72,16 @@ public record BlockedSales(Sessions sessions, Catalog catalog, Records records, 
             }
         }
         return result;
+    }
+
+    private Long2LongMap sumEarlierVoided(Session session, Report lastReport) {
+        Long2LongOpenHashMap voidedByKey = new Long2LongOpenHashMap();
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            Stream.concat(session.getReportCursor().getStagedReports().stream(), Stream.of(lastReport))
+                    .flatMap(report -> report.getSums().getEarlierVoidedList().stream())
+                    .forEach(voided -> voidedByKey.addTo(voided.getKey(), voided.getQuantity()));
+        }
+        return voidedByKey;
     }
 
     private static boolean isConnected(Session session, Report report) {

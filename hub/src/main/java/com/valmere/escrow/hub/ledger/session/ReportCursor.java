@@ -51,7 +51,7 @@ public final class ReportCursor {
         return List.copyOf(terms);
     }
 
-    List<Report> getStagedReports() {
+    public List<Report> getStagedReports() {
         return stagedReports;
     }
 
