@@ -28,3 +28,7 @@ report, random separate merges, staged reports and added sums. `StockRecordTest`
 the overrun was hidden. It now allows that in a command that begins an epoch, where `KeyModel` requires a claim. Its
 bounds also include the waiting cancellations that a count takes over, and corrections (B5). The planted bugs are still
 detected.
+
+Fault seed 1799442147000000 then failed in the model. A store counted 0 of a record of 71 when the chain had 57, and then took
+1 back. The ledger removed 57, which is the rule. The model excused the rest only if the balance was 0 at the report's end, and
+now does so at the count's position.

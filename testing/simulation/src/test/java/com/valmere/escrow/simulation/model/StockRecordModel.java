@@ -34,6 +34,8 @@ final class StockRecordModel {
 
     /** The part of {@link #countDifferences} that may undo a previous count, whatever is unlocated now. */
     private long maxCorrection;
+    /** The highest net change by the operations that follow one of the current command's counts. */
+    private long maxLaterChange;
 
     /** Bounds of what counts have yet to remove from the balance. It is unlocated until their recalls are answered. */
     private long minPendingLoss;
@@ -49,6 +51,17 @@ final class StockRecordModel {
         countedFinds = 0;
         maxCorrection = 0;
         mergedOperations.forEach(this::applyOperation);
+        maxLaterChange = 0;
+        long laterChange = 0;
+        for (TillOperation operation : mergedOperations.reversed()) {
+            if (operation.findCount(item).isPresent()) {
+                maxLaterChange = Math.max(maxLaterChange, laterChange);
+            }
+            laterChange += operation.getChanges().stream()
+                    .filter(change -> change.key().equals(item))
+                    .mapToLong(change -> change.quantity())
+                    .sum();
+        }
         for (StockRow row : step.stockRows()) {
             if (row.sku().equals(item.name()) && isImportable(row, previous)) {
                 applyCount(row.store(), row.stock());
@@ -135,6 +148,10 @@ final class StockRecordModel {
                 step.ledgerIndex(),
                 previous,
                 step.getState(item));
+        if (maxLaterChange > 0) {
+            // A count removes at most what was on hand at its position.
+            minPendingLoss = Math.clamp(step.getState(item).balance() - maxLaterChange, 0, minPendingLoss);
+        }
         if (step.getState(item).balance() <= 0) {
             minPendingLoss = 0;
             maxPendingLoss = 0;
