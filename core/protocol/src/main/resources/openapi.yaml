@@ -2290,6 +2290,9 @@ components:
         is_reclaimable: {type: boolean, description: Its slices may be granted to other stores.}
         is_retiring: {type: boolean}
         is_retired: {type: boolean}
+        awaits_final_report:
+          type: boolean
+          description: It was retired by force, and has neither reconnected nor been declared lost since.
         is_replaying: {type: boolean, description: It has not reconnected since a restore of the hubs.}
         is_staging: {type: boolean, description: Part of a backlog has arrived. It is merged when the rest has.}
         is_archive_available:

@@ -227,7 +227,9 @@ final class StoreCommand {
                 }
                 // A decision that follows the retirement still adds an operation to the history.
                 HubClient.Store status = hubs.getStore(store);
-                boolean isComplete = status.isArchived() && !(hasNodes && status.hasPendingDirectives());
+                boolean isComplete = status.isArchived()
+                        && !Boolean.TRUE.equals(status.awaitsFinalReport())
+                        && !(hasNodes && status.hasPendingDirectives());
                 if (isComplete && hasNodes) {
                     requireNoPendingLines(
                             client,

@@ -75,7 +75,8 @@ abstract class StoreRestartCommand extends BaseCommand {
                 retiredStores.addAll(salvage.selectForkedStores(listRetiredStores(client)));
             }
             List<Diagnosis> diagnoses = salvage.diagnoseStores(stores);
-            List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores());
+            List<Integer> unreachableStores = new ArrayList<>();
+            List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores(), unreachableStores);
             List<String> lostRetirements =
                     selection == null ? RemovedStores.describeLostRetirements(client) : List.of();
             lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
@@ -88,6 +89,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                         .forEach(log -> printList(
                                 "Damaged in " + log.name() + ":",
                                 log.log().readDoubts().damagedParts()));
+                requireReachable(unreachableStores);
                 requireNoOmissions(diagnoses, lostRetirements);
             } else if (isCatalogOnly()) {
                 printList("Recreated without stock:", recoverCatalog(client, restartedStores));
@@ -101,6 +103,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 salvage.restartStores(restartedStores, stopped.getLogs());
                 StoreRebuildCommand.recordGapAdjustments(client, getOutput());
                 salvage.requireVerifiedLogs();
+                requireReachable(unreachableStores);
                 requireNoOmissions(diagnoses, lostRetirements);
                 getOutput().println("Every operation on these logs is merged, and the open stores are connected.");
             }
@@ -141,9 +144,18 @@ abstract class StoreRestartCommand extends BaseCommand {
         }
     }
 
-    private List<Integer> planRestarts(List<Diagnosis> diagnoses, List<Integer> namedStores) {
+    private static void requireReachable(List<Integer> unreachableStores) {
+        if (!unreachableStores.isEmpty()) {
+            throw new CommandException("these stores do not answer: " + formatList(unreachableStores)
+                    + ". Start two nodes of each, with this release, or name the others with --stores. A store with one disk left"
+                    + " needs 'escrow host promote', and one with none 'escrow store rebuild'.");
+        }
+    }
+
+    /** Returns the stores to restart, and adds to {@code unreachableStores} those that need it but have no quorum. */
+    private List<Integer> planRestarts(
+            List<Diagnosis> diagnoses, List<Integer> namedStores, List<Integer> unreachableStores) {
         List<Integer> restartedStores = new ArrayList<>();
-        List<Integer> unreachableStores = new ArrayList<>();
         for (Diagnosis diagnosis : diagnoses) {
             diagnosis.describeFindings().forEach(finding -> getOutput().println("Found: " + finding + "."));
             diagnosis.describeSilentNodes().forEach(line -> getOutput().println("Not examined: " + line + "."));
@@ -151,10 +163,9 @@ abstract class StoreRestartCommand extends BaseCommand {
                 (diagnosis.hasQuorum() ? restartedStores : unreachableStores).add(diagnosis.store());
             }
         }
-        if (!unreachableStores.isEmpty()) {
-            throw new CommandException("these stores do not answer: " + formatList(unreachableStores)
-                    + ". Start two nodes of each, with this release, or name the others with --stores. A store with one disk left"
-                    + " needs 'escrow host promote', and one with none 'escrow store rebuild'.");
+        // Only all stores together have every item that the hubs lack, in its order.
+        if (restartedStores.isEmpty() || isCatalogOnly()) {
+            requireReachable(unreachableStores);
         }
         if (!isCatalogOnly()) {
             printList("Plan: pause the tills, salvage the logs and restart the stores", restartedStores);

@@ -31,6 +31,7 @@ public record HubClient(ApiClient api) {
             @Nullable Long pendingDirectiveCount,
             boolean isRetiring,
             boolean isRetired,
+            @Nullable Boolean awaitsFinalReport,
             boolean isReplaying) {
         /** Returns whether the answering hub has all the history that an audit needs, for every shard. */
         public boolean isArchived() {

@@ -58,6 +58,7 @@ final class StoreEndpoints {
             boolean isReclaimable,
             boolean isRetiring,
             boolean isRetired,
+            boolean awaitsFinalReport,
             boolean isReplaying,
             boolean isStaging,
             boolean isArchiveAvailable) {}
@@ -207,6 +208,7 @@ final class StoreEndpoints {
                 sessions.stream().anyMatch(SessionView::getIsReclaimable),
                 !isRetired && sessions.stream().anyMatch(session -> session.getIsRetiring() || session.getIsRetired()),
                 isRetired,
+                sessions.stream().anyMatch(SessionView::getAwaitsFinalReport),
                 sessions.stream().anyMatch(SessionView::getIsReplaying),
                 sessions.stream().anyMatch(session -> session.getCursor() > session.getMergedPosition()),
                 isArchiveAvailable);

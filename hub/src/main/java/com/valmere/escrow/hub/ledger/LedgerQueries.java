@@ -144,6 +144,7 @@ final class LedgerQueries {
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(session))
+                        .setAwaitsFinalReport(session.awaitsFinalReport())
                         .setIsReplaying(shard.restores.isReplaying(session.getStore()))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());

@@ -1,6 +1,7 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
@@ -38,6 +39,75 @@ class PendingIntentSalvageTest extends SalvageFixture {
         salvage.restartStores(STORES, List.of());
 
         assertCardIsRecovered(code);
+    }
+
+    @Test
+    void pendingIssueOfAnUndetectedOldCopyStaysValid() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        SimulatedNetwork.Cut cut = cutStore();
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
+        client.send(issue, _ -> {});
+        simulator.runFor(COMMIT_TIME_MS);
+        backups.putAll(createBackups(STORE_NODES));
+        cut.heal();
+        String code = client.await(issue).required("code").asString();
+
+        restoreBackups(
+                Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+
+        assertRecovered(0);
+        assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
+    }
+
+    /** Expected to fail: each branch draws its own code, and the customer may hold either. */
+    @Test
+    void issueThatBothBranchesAcceptedFundsOneCard() throws IOException {
+        List<NodeId> nodes =
+                Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList();
+        Map<NodeId, SimulatedDisk> backups = createBackups(nodes);
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
+        client.await(issue);
+        List<StoppedLog> lostLogs = copyLogs();
+        restoreBackups(nodes, backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        client.await(issue);
+
+        salvage.restartStores(STORES, lostLogs);
+
+        assertKnownDuplicateCard();
+    }
+
+    /** Expected to fail: no log has the first card, whose decision the store never received. */
+    @Test
+    void issueThatARollbackErasedFundsOneCard() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
+        SimulatedNetwork.Cut replyFilter = simulator
+                .getNetwork()
+                .addFilter((sender, recipient, _, _) -> sender.role() != NodeId.Role.HUB || !isStore(recipient, 1));
+        Request issue = createWrite(1, "/v1/gift-cards", Map.of("amount", CARD_AMOUNT));
+        client.send(issue, _ -> {});
+        simulator.runFor(1_000);
+        restoreBackups(STORE_NODES, backups);
+        replyFilter.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        salvageStore();
+
+        client.await(issue);
+
+        assertKnownDuplicateCard();
+    }
+
+    private void assertKnownDuplicateCard() {
+        long cardCount = callHub("GET", "/v1/balances", null)
+                .required("balances")
+                .valueStream()
+                .filter(row -> row.required("kind").asString().equals("gift_card"))
+                .count();
+        assertThatThrownBy(() -> assertThat(cardCount).isOne())
+                .as("a known bug; once it is fixed, keep only the inner assertion")
+                .isInstanceOf(AssertionError.class);
     }
 
     /** Returns the card's code. Store 1 then runs from a copy with the pending issue, and the hubs have another branch. */

@@ -116,7 +116,9 @@ public final class Accounts {
     /** Decides a signup or a gift-card issue. The cursor brings each intent here exactly once. */
     public void decideIntent(Intent intent, Session session) {
         Decision.Result result;
-        if (intent.getEpoch() != session.getEpoch()) {
+        // The lost ledger may have accepted the intent of a store that was rolled back too.
+        boolean mayBeAcknowledged = settings.isAtLeast(FormatVersion.V3) && restores.isReplaying(session.getStore());
+        if (intent.getEpoch() != session.getEpoch() && !mayBeAcknowledged) {
             result = Decision.Result.RESULT_EXPIRED;
         } else if (createIfAbsent(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;

@@ -122,6 +122,11 @@ public final class Session implements Holder {
         hasMissedDirective |= !isLive() && !isRetired;
     }
 
+    /** Returns whether the store was retired by force, and has neither reconnected nor been declared lost since. */
+    public boolean awaitsFinalReport() {
+        return isRetired && hasMissedDirective;
+    }
+
     public boolean hasAppliedDirectives() {
         return !hasMissedDirective && directives.getPending().isEmpty();
     }

@@ -1,0 +1,66 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Store 1 has applied directives that the hubs' backup lacks, and records operations while the hubs are lost. */
+class RestoreOutageTest extends SalvageFixture {
+    @Override
+    long getDeduplicationWindowMs() {
+        return 0;
+    }
+
+    @Test
+    void storeSellsItsWholeSliceUntilTheResync() throws IOException {
+        callHub("PUT", "/v1/items/milk", Map.of("name", "Milk"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        restoreHubsAfter(() -> postOperation(1, "/v1/deliveries", createMilkLines(100)));
+
+        for (int saleCount = 0; saleCount < 30; saleCount++) {
+            assertThat(client.awaitAnswer(createWrite(1, "/v1/sales", createMilkLines(3)))
+                            .status())
+                    .isEqualTo(201);
+            simulator.runFor(250);
+        }
+
+        salvage.restartStores(STORES, List.of());
+        assertThat(callHub("GET", "/v1/items/milk", null).get("sold").asLong()).isEqualTo(90);
+    }
+
+    /** Expected to fail: the history does not show that the store never released the charge, so it is in doubt. */
+    @Test
+    void chargeThatWasQueuedDuringTheOutageRuns() throws IOException {
+        restoreHubsAfter(() -> client.await(createCharge(10)));
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThatThrownBy(() -> assertThat(supplierRequestCount).isOne())
+                .as("a known bug; once it is fixed, keep only the inner assertion")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private void restoreHubsAfter(Runnable outage) throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        sellItems(1, 4_000);
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        outage.run();
+        restoreBackups(listHubNodes(), backups);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+    }
+
+    private static Map<String, ?> createMilkLines(int quantity) {
+        return Map.of("lines", List.of(Map.of("sku", "milk", "quantity", quantity)));
+    }
+}
