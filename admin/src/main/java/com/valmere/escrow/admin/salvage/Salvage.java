@@ -127,10 +127,16 @@ public final class Salvage {
         boolean isAnyStorePaused = client.waitUntil(() -> {
             failureByStore.clear();
             runAll(stores, store -> {
+                long deadlineMs =
+                        access.getMonotonicTimeMs() + attempt.client.timeout().toMillis();
                 try {
                     attempt.waitForStore(store, "stop recording", attempt::fenceStore);
                     attempt.waitUntilUploaded(store);
                 } catch (CommandException e) {
+                    // Only a timeout defers the store. Any other failure ends the command.
+                    if (access.getMonotonicTimeMs() < deadlineMs) {
+                        throw e;
+                    }
                     failureByStore.put(store, String.valueOf(e.getMessage()));
                 }
             });

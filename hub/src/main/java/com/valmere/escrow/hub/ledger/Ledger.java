@@ -131,6 +131,9 @@ public final class Ledger implements StateMachine<CommandResult> {
             reply.setFormatVersion(getEffectiveFormatVersion())
                     .setAppliedDirective(session.getDirectives().getAppliedNumber());
         }
+        if (shard.restores.isReplaying(store)) {
+            reply.setRestoredLastDirective(session.getDirectives().getLastNumber());
+        }
         if (!session.getFragments().getReports().isEmpty()) {
             reply.setStagedFragment(session.getFragments().getLastFragment());
         }

@@ -305,6 +305,10 @@ public final class HubLink {
             handleLaterState(link, reply);
             return;
         }
+        if (isAheadOfRestoredShard(link.session, reply)) {
+            // In recovery, sales could not spend the standby part, and no borrow would be answered.
+            return;
+        }
         if (link.stagingTarget == NOT_STAGING) {
             link.stagingTarget = position;
         }
@@ -321,6 +325,12 @@ public final class HubLink {
             leaseListener.run();
             changeMode(link, Mode.RECOVERY);
         }
+    }
+
+    private static boolean isAheadOfRestoredShard(Session session, Reply reply) {
+        return reply.hasRestoredLastDirective()
+                && (session.getAppliedDirective() > reply.getRestoredLastDirective()
+                        || session.getAppliedDirectiveEpoch() > reply.getEpoch());
     }
 
     /**

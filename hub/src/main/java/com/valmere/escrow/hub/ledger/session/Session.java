@@ -124,7 +124,7 @@ public final class Session implements Holder {
 
     /** Returns whether the store was retired by force, and has neither reconnected nor been declared lost since. */
     public boolean awaitsFinalReport() {
-        return isRetired && hasMissedDirective;
+        return isRetired && hasMissedDirective && !Generations.isFencedEpoch(epoch);
     }
 
     public boolean hasAppliedDirectives() {
