@@ -4,4 +4,4 @@
 - **Cause:** it tested `is_retired`, which the forced run had set.
 - **Fix:** `GET /v1/stores` has `awaits_final_report`, and a plain `store retire` fails while it is true.
 - **Cost and limits:** one more field in the API. The audit still does not name such a store.
-- **Test:** `UnreachableStoreTest.retirementAfterAForcedOneFailsUntilTheStoreIsDeclaredLost`.
+- **Test:** `UnreachableStoreTest.retirementAfterAForcedOneFailsWhileTheStoreIsCutOff`.
