@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 1 in mid-upgrade, and after an upgrade that made its replicas diverge. */
 class MixedReleaseTest {
@@ -32,11 +34,11 @@ class MixedReleaseTest {
     private final SimulatedHubs hubs = new SimulatedHubs(1, 1);
     private final Map<NodeId, Ledger> ledgers = new HashMap<>();
     private final List<LedgerCommand> appliedCommands = new ArrayList<>();
-    private boolean isShardOfVersion1;
+    private int initialVersion = FormatVersion.NONE;
 
     @Test
     void aRequestOfALaterVersionIsRefusedUntilEveryNodeSupportsIt() {
-        startShardOfVersion1(List.of(FormatVersion.CURRENT, FormatVersion.CURRENT, FormatVersion.V1));
+        startShard(FormatVersion.V1, List.of(FormatVersion.CURRENT, FormatVersion.CURRENT, FormatVersion.V1));
         for (String sku : List.of("milk", "tea", "salt", "rice")) {
             hubs.importProduct(sku, 10);
             hubs.send("POST", "/v1/imports/stock", "{'rows':[{'store':1,'sku':'" + sku + "','stock':1}]}");
@@ -56,7 +58,7 @@ class MixedReleaseTest {
     @Test
     void aTrustedShardWithANodeOfVersion1ResumesWithoutANewCommand() throws IOException {
         trustShard();
-        startShardOfVersion1(List.of(FormatVersion.CURRENT, FormatVersion.CURRENT, FormatVersion.V1));
+        startShard(FormatVersion.V1, List.of(FormatVersion.CURRENT, FormatVersion.CURRENT, FormatVersion.V1));
 
         assertThat(hubs.send("PUT", "/v1/settings", "{'roaming_allowance_cap':7}")
                         .status())
@@ -64,10 +66,11 @@ class MixedReleaseTest {
         assertThat(appliedCommands).isNotEmpty().noneMatch(LedgerCommand::hasRecordRestore);
     }
 
-    @Test
-    void aBackupOfVersion1WaitsForAllNodesAndRecordsItsRestoreFirst() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {FormatVersion.V1, FormatVersion.V2})
+    void anOlderBackupWaitsForAllNodesAndRecordsItsRestoreFirst(int backupVersion) throws IOException {
         trustShard();
-        startShardOfVersion1(List.of(FormatVersion.CURRENT, FormatVersion.CURRENT));
+        startShard(backupVersion, List.of(FormatVersion.CURRENT, FormatVersion.CURRENT));
         assertThat(hubs.send("PUT", "/v1/settings", "{'roaming_allowance_cap':7}")
                         .status())
                 .isEqualTo(503);
@@ -77,6 +80,7 @@ class MixedReleaseTest {
         hubs.simulator.runFor(5_000);
 
         assertThat(appliedCommands.getFirst().hasRecordRestore()).isTrue();
+        assertThat(appliedCommands.getFirst().getFormatVersion()).isEqualTo(FormatVersion.CURRENT);
         assertThat(hubs.send("PUT", "/v1/settings", "{'roaming_allowance_cap':7}")
                         .status())
                 .isEqualTo(200);
@@ -117,8 +121,8 @@ class MixedReleaseTest {
     }
 
     /** Starts one node for each of {@code maxVersions}. */
-    private void startShardOfVersion1(List<Integer> maxVersions) {
-        isShardOfVersion1 = true;
+    private void startShard(int stateVersion, List<Integer> maxVersions) {
+        initialVersion = stateVersion;
         for (int i = 0; i < maxVersions.size(); i++) {
             startNode(NODES.get(i), maxVersions.get(i));
         }
@@ -154,11 +158,11 @@ class MixedReleaseTest {
             }
             Object result =
                     method.getName().equals("getMaxFormatVersion") ? maxVersion : method.invoke(ledger, arguments);
-            if (isShardOfVersion1 && ledger.getFormatVersion() == FormatVersion.NONE) {
+            if (initialVersion != FormatVersion.NONE && ledger.getFormatVersion() == FormatVersion.NONE) {
                 ledger.apply(
                         0,
                         LedgerCommand.newBuilder()
-                                .setFormatVersion(FormatVersion.V1)
+                                .setFormatVersion(initialVersion)
                                 .setTick(Tick.getDefaultInstance())
                                 .build());
             }

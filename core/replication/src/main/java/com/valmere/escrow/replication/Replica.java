@@ -67,9 +67,9 @@ public interface Replica<R> {
      */
     int getGroupFormatVersion();
 
-    /** Returns whether a member was last heard to support only version 1. */
-    default boolean hasMemberOfVersion1() {
-        return false;
+    /** Like {@link #getGroupFormatVersion}, but omits the members that were not heard. */
+    default int getHeardFormatVersion() {
+        return getGroupFormatVersion();
     }
 
     /** Adds a listener for changes of {@link #isLeader} or {@link #getLeader}. */

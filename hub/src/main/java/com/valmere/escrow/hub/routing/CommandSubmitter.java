@@ -35,6 +35,8 @@ public final class CommandSubmitter {
     private static final int MAX_WAITING_MERGE_COUNT = 10;
     /** What a small report costs besides its keys. */
     private static final int REPORT_BASE_COST = 10;
+    /** A restored node repeats its command far more often, so the wait ends only if that node has stopped. */
+    private static final long RESTORE_WAIT_MS = 10_000;
 
     private final EventLoop loop;
     private final Replica<CommandResult> replica;
@@ -49,7 +51,7 @@ public final class CommandSubmitter {
     private int inFlightDeferrableCost;
     private boolean isNotificationScheduled;
     private long applyStartTimeMs;
-    private boolean isRestorePending;
+    private long restoreWaitEndMs = Long.MIN_VALUE;
 
     public CommandSubmitter(NodeContext context, Replica<CommandResult> replica, Ledger ledger) {
         this.ledger = ledger;
@@ -163,21 +165,22 @@ public final class CommandSubmitter {
     }
 
     /**
-     * A restore must be the shard's first command. If the backup has version 1, all others therefore wait until the leader has
-     * heard the release of each node. With a node of release 0.1.0, they proceed as on that release.
+     * A restore must be the shard's first command, and have the highest version that its nodes support. With a backup of an
+     * earlier version, all commands therefore wait until the leader has heard each node's release.
      */
     private @Nullable String findVersionRefusal(LedgerCommand command) {
         boolean isSupported = RequestVersions.getMinVersion(command) <= getFormatVersion();
+        long nowMs = loop.getMonotonicTimeMs();
         if (command.hasRecordRestore()) {
-            isRestorePending = !isSupported;
+            boolean mustWait = !isSupported || getFormatVersion() < replica.getHeardFormatVersion();
+            restoreWaitEndMs = mustWait ? nowMs + RESTORE_WAIT_MS : Long.MIN_VALUE;
         }
         if (!isSupported) {
             return "the request is not supported at the shard's format version " + getFormatVersion()
                     + "; repeat it when all three hubs run this release";
         }
-        isRestorePending &= ledger.getFormatVersion() == FormatVersion.V1;
-        return isRestorePending && !replica.hasMemberOfVersion1()
-                ? "the shard was restored from a backup of format version 1, and waits for its node at each hub"
+        return nowMs < restoreWaitEndMs && ledger.getFormatVersion() < replica.getHeardFormatVersion()
+                ? "the shard was restored from a backup of an earlier release, and waits for its node at each hub"
                 : null;
     }
 

@@ -161,8 +161,11 @@ final class RaftReplica<R> implements Replica<R>, Consensus.Owner, RejoinGate.Ow
     }
 
     @Override
-    public boolean hasMemberOfVersion1() {
-        return Arrays.stream(maxFormatVersions).anyMatch(version -> version == 1);
+    public int getHeardFormatVersion() {
+        return Arrays.stream(maxFormatVersions)
+                .filter(version -> version > 0)
+                .min()
+                .orElseThrow();
     }
 
     @Override
