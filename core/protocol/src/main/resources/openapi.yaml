@@ -655,7 +655,7 @@ paths:
                 allocation:
                   type: string
                   enum: [policy, even]
-                  description: '`even` splits added units over all stores at once. By default the policy allocates them.'
+                  description: '`even` splits added units over the connected stores. By default the policy allocates them.'
       responses:
         '201':
           description: The adjustment was applied, now or by an earlier request with this key.
@@ -1708,7 +1708,7 @@ components:
     Limit:
       name: limit
       in: query
-      description: The most elements of the page. At least 1,000 is allowed.
+      description: The most elements of the page. The maximum is 10,000, and at least 1,000 for every list.
       schema: {type: integer, minimum: 1}
     Consistency:
       name: consistency
@@ -1741,7 +1741,7 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Receipt'}
     Refusal:
-      description: Final. Not applied, and never will be under this identity.
+      description: Final. Not applied under this identity, unless a salvage merges a branch of the log that accepted it.
       headers:
         Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}
         Borrow-Wait-Ms: {$ref: '#/components/headers/BorrowWaitMs'}
@@ -2232,7 +2232,7 @@ components:
         cursor: {type: string, description: 'In lists of records, an `after` from which to resume later.'}
     Item:
       type: object
-      description: '`on_hand - debt` = imported + adjustments + delivered + restocked returns - `sold` - written off.'
+      description: '`on_hand - debt` = imported + adjustments + delivered + restocked returns + found - `sold` - written off.'
       required: [sku, name, unit, on_hand, debt, sold, held, pool, compensated, oversell_limit, blocked]
       properties:
         sku: {$ref: '#/components/schemas/Sku'}
@@ -2495,7 +2495,7 @@ components:
       properties:
         id: {type: integer, format: int64}
         kind: {type: string, enum: [stock, points, gift_card]}
-        gift_card_id: {type: string, description: A card is overdrawn only after a forced retirement or a hub restore.}
+        gift_card_id: {type: string, description: A card is overdrawn only after a disaster.}
         sku: {$ref: '#/components/schemas/Sku'}
         account: {$ref: '#/components/schemas/AccountNumber'}
         store: {$ref: '#/components/schemas/Store'}
