@@ -146,9 +146,14 @@ public final class Outbox {
     }
 
     private boolean lacksDeduplication(ExternalAction action) {
+        return mayHaveForgottenKey(action, 0);
+    }
+
+    private boolean mayHaveForgottenKey(ExternalAction action, long keyAgeMs) {
         Destination destination = getDestination(action);
         return destination != null
-                && destination.receiver().deduplicationWindowMs() <= AttemptRules.KEY_EXPIRY_MARGIN_MS;
+                && destination.receiver().deduplicationWindowMs() - AttemptRules.KEY_EXPIRY_MARGIN_MS
+                        <= Math.max(0, keyAgeMs);
     }
 
     private @Nullable Destination getDestination(ExternalAction action) {
@@ -174,7 +179,7 @@ public final class Outbox {
     private boolean awaitsRollbackCheck(ExternalAction action) {
         return context.loop().getMonotonicTimeMs() < rollbackCheckEndMs
                 && action.getRecordedAtMs() < startWallTimeMs
-                && lacksDeduplication(action);
+                && mayHaveForgottenKey(action, context.loop().getWallTimeMs() - action.getRecordedAtMs());
     }
 
     private boolean isInGracePeriod() {

@@ -179,9 +179,10 @@ class OutboxTest {
                 .isEqualTo(200);
     }
 
-    @Test
-    void restartedShardLetsTheStoresReportBeforeItSendsAnEarlierCharge() {
-        startChain(1, 0);
+    @ParameterizedTest
+    @ValueSource(longs = {0, AttemptRules.KEY_EXPIRY_MARGIN_MS + 10_000})
+    void restartedShardLetsTheStoresReportBeforeItSendsAnEarlierCharge(long deduplicationWindowMs) {
+        startChain(1, deduplicationWindowMs);
         receiver = _ -> new Answered(429);
         addCharges("acme", 1, 1);
         simulator.runFor(20_000);

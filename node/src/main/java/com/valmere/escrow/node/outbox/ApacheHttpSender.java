@@ -21,11 +21,15 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.DefaultHttpResponseParserFactory;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApacheHttpSender implements HttpSender {
     private static final int CONNECT_TIMEOUT_S = 3;
+    private static final int MAX_HEADER_SIZE_BYTES = 64 << 10;
+    private static final int MAX_HEADER_COUNT = 512;
 
     private final Supplier<SSLContext> tlsContext;
 
@@ -120,9 +126,10 @@ public final class ApacheHttpSender implements HttpSender {
             }
         }
 
-        /** In TLS 1.3, the receiver's rejection of the handshake arrives after the request has been written. */
+        /** In TLS 1.3, the receiver's rejection of the handshake arrives after the request has been written. From then on, only its alert proves that nothing ran: the JDK may also report a lost reply as a failed handshake. */
         private Result classifyFailure(Exception failure) {
-            if (failure instanceof SSLHandshakeException) {
+            if (failure instanceof SSLHandshakeException
+                    && (!isBodySent || String.valueOf(failure.getMessage()).contains("Received fatal alert"))) {
                 return new NotSent("the TLS handshake failed: " + failure.getMessage());
             }
             // The exception's message is left out, because it may quote a URL that holds a secret.
@@ -154,12 +161,26 @@ public final class ApacheHttpSender implements HttpSender {
         }
     }
 
+    /** Only the status matters, so large headers and an ambiguous length of the body must not fail the response. */
+    private static ManagedHttpClientConnectionFactory createConnectionFactory() {
+        Http1Config limits = Http1Config.custom()
+                .setMaxLineLength(MAX_HEADER_SIZE_BYTES)
+                .setMaxHeaderCount(MAX_HEADER_COUNT)
+                .build();
+        return ManagedHttpClientConnectionFactory.builder()
+                .http1Config(limits)
+                .responseParserFactory(new DefaultHttpResponseParserFactory(limits))
+                .incomingContentLengthStrategy(_ -> ContentLengthStrategy.UNDEFINED)
+                .build();
+    }
+
     /** The client never repeats a request: retries, redirects and authentication challenges are all disabled. */
     private synchronized CloseableHttpClient getClient() {
         if (client == null) {
             client = HttpClients.custom()
                     .useSystemProperties()
                     .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
+                            .setConnectionFactory(createConnectionFactory())
                             .setTlsSocketStrategy(new DefaultClientTlsStrategy(tlsContext.get()))
                             .setDefaultConnectionConfig(ConnectionConfig.custom()
                                     .setConnectTimeout(CONNECT_TIMEOUT_S, TimeUnit.SECONDS)

@@ -43,7 +43,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -147,7 +149,7 @@ class ApacheHttpSenderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"HTTP/1.0, 200, Content-Length: 0", "HTTP/1.1, 204, Transfer-Encoding: chunked"})
+    @MethodSource("listResponses")
     void eachRequestHasItsOwnConnectionAndItsStatusCounts(String version, int status, String header)
             throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -169,6 +171,38 @@ class ApacheHttpSenderTest {
             for (Socket socket : sockets) {
                 socket.close();
             }
+        }
+    }
+
+    static List<Arguments> listResponses() {
+        return List.of(
+                Arguments.of("HTTP/1.0", 200, "Content-Length: 0"),
+                Arguments.of("HTTP/1.1", 204, "Transfer-Encoding: chunked"),
+                Arguments.of("HTTP/1.1", 200, "Content-Length: 0\r\nContent-Length: 0"),
+                Arguments.of("HTTP/1.1", 200, "Transfer-Encoding: identity"),
+                Arguments.of("HTTP/1.1", 200, "X-Policy: " + "x".repeat(9_000)),
+                Arguments.of("HTTP/1.1", 200, "X-Trace: 1\r\n".repeat(110) + "Content-Length: 0"));
+    }
+
+    /** After such a ticket, the JDK reports the end of the stream as a failed handshake. */
+    @Test
+    void lostReplyAfterASessionTicketWithoutALifetimeIsUnanswered() throws IOException {
+        int oldTimeoutS = tlsContext.getServerSessionContext().getSessionTimeout();
+        tlsContext.getServerSessionContext().setSessionTimeout(0);
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Result> result = postCharge(listener.getLocalPort());
+            try (Socket socket = listener.accept()) {
+                Socket tlsSocket = tlsContext.getSocketFactory().createSocket(socket, null, false);
+                for (int lastByte = 0; lastByte != '}'; ) {
+                    lastByte = tlsSocket.getInputStream().read();
+                    assertThat(lastByte).isNotNegative();
+                }
+                socket.shutdownOutput();
+
+                assertThat(result.join()).isInstanceOf(Unanswered.class);
+            }
+        } finally {
+            tlsContext.getServerSessionContext().setSessionTimeout(oldTimeoutS);
         }
     }
 
