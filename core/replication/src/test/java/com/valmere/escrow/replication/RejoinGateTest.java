@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RejoinGateTest {
     private static final long OBSERVATION_TIME_MS = 20_000;
@@ -205,6 +206,24 @@ class RejoinGateTest {
         a.start();
         group.awaitConvergence();
         assertThat(b.stateMachine.ids).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aFormattedReplacementDoesNotVoteForANodeThatNeverRan() throws IOException {
+        c.host.crash();
+        c.host.wipeDisk();
+        RaftReplicaFactory.formatDisk(c.getDisk(), c.getId());
+        group.commitCommands(3);
+        a.host.crash();
+        b.host.crash();
+        b.host.wipeDisk();
+        RaftReplicaFactory.formatDisk(b.getDisk(), b.getId());
+
+        b.start();
+        c.start();
+
+        assertNoLeaderIsElected();
     }
 
     @Test

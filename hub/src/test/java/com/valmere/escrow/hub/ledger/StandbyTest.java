@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slices follow the goods, within the grant rule's two invariants. */
 class StandbyTest {
@@ -149,6 +150,12 @@ class StandbyTest {
         }
 
         assertThat(chain.getItem(keys[0]).getHeld() < 100).isEqualTo(isRationed);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void fiveSimultaneousFlashSalesAreRationed() {
+        unlocatedStockIsRationedOnlyIfFewItemsSellOut(5, true);
     }
 
     private List<ItemView> listOvercommittedItems() {

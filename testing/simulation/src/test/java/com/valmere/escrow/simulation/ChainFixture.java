@@ -47,7 +47,10 @@ abstract class ChainFixture {
             return CompletableFuture.completedFuture(new HttpSender.Answered(200));
         };
         HubSettings settings = new HubSettings(
-                3, new Receiver(URI.create("http://supplier.test"), getDeduplicationWindowMs()), null, supplier);
+                3,
+                new Receiver(URI.create("http://supplier.test"), getDeduplicationWindowMs()),
+                getCompensationWebhook(),
+                supplier);
         cluster = new SimulatedCluster(
                 simulator,
                 settings,
@@ -72,6 +75,10 @@ abstract class ChainFixture {
 
     RaftSettings getStoreRaftSettings() {
         return RaftSettings.STORE;
+    }
+
+    Receiver getCompensationWebhook() {
+        return null;
     }
 
     long getDeduplicationWindowMs() {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shards have merged a branch whose log is destroyed, and the history has an earlier branch at its positions. */
 class DestroyedBranchTest extends SalvageFixture {
@@ -41,6 +42,20 @@ class DestroyedBranchTest extends SalvageFixture {
 
         assertRecovered(11);
         assertThat(listUncertainSequences()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleRepeatedOnTheDestroyedBranchCountsOnce() throws IOException {
+        forkAfterUpload(() -> sellItems(1, 10), () -> {
+            lastSequence--;
+            recordRefusals();
+            sellItems(1, 10);
+        });
+
+        rebuildStore(List.of());
+
+        assertBalances(11);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.admin.salvage.StoppedLog;
 import com.valmere.escrow.runtime.NodeId;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A surviving disk has an acknowledged gift-card issue without its decision, and the hubs were restored from before it. */
 class PendingIntentSalvageTest extends SalvageFixture {
@@ -61,8 +61,9 @@ class PendingIntentSalvageTest extends SalvageFixture {
         assertThat(payByCard(2, code, CARD_AMOUNT)).isEqualTo(201);
     }
 
-    /** Expected to fail: each branch draws its own code, and the customer may hold either. */
+    /** Each branch draws its own code, and the customer may hold either. */
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void issueThatBothBranchesAcceptedFundsOneCard() throws IOException {
         List<NodeId> nodes =
                 Stream.concat(listHubNodes().stream(), STORE_NODES.stream()).toList();
@@ -76,11 +77,12 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
         salvage.restartStores(STORES, lostLogs);
 
-        assertKnownDuplicateCard();
+        assertOneCard();
     }
 
-    /** Expected to fail: no log has the first card, whose decision the store never received. */
+    /** No log has the first card, whose decision the store never received. */
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void issueThatARollbackErasedFundsOneCard() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(STORE_NODES);
         SimulatedNetwork.Cut replyFilter = simulator
@@ -96,18 +98,30 @@ class PendingIntentSalvageTest extends SalvageFixture {
 
         client.await(issue);
 
-        assertKnownDuplicateCard();
+        assertOneCard();
     }
 
-    private void assertKnownDuplicateCard() {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void issueThatOnlyTheRaftLogsHoldIsSalvagedAgain() throws IOException {
+        issueCardAndRollBack();
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listArchivedSequences()).contains(1L);
+        deleteArchives(listHubNodes());
+
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(listArchivedSequences()).contains(1L);
+    }
+
+    private void assertOneCard() {
         long cardCount = callHub("GET", "/v1/balances", null)
                 .required("balances")
                 .valueStream()
                 .filter(row -> row.required("kind").asString().equals("gift_card"))
                 .count();
-        assertThatThrownBy(() -> assertThat(cardCount).isOne())
-                .as("a known bug; once it is fixed, keep only the inner assertion")
-                .isInstanceOf(AssertionError.class);
+        assertThat(cardCount).isOne();
     }
 
     /** Returns the card's code. Store 1 then runs from a copy with the pending issue, and the hubs have another branch. */

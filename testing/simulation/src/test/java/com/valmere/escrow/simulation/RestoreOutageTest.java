@@ -1,7 +1,6 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulator.SimulatedDisk;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Store 1 has applied directives that the hubs' backup lacks, and records operations while the hubs are lost. */
 class RestoreOutageTest extends SalvageFixture {
@@ -35,17 +35,16 @@ class RestoreOutageTest extends SalvageFixture {
         assertThat(callHub("GET", "/v1/items/milk", null).get("sold").asLong()).isEqualTo(90);
     }
 
-    /** Expected to fail: the history does not show that the store never released the charge, so it is in doubt. */
+    /** The history does not show that the store never released the charge, so it is in doubt. */
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void chargeThatWasQueuedDuringTheOutageRuns() throws IOException {
         restoreHubsAfter(() -> client.await(createCharge(10)));
 
         salvage.restartStores(STORES, List.of());
         simulator.runFor(SETTLE_TIME_MS);
 
-        assertThatThrownBy(() -> assertThat(supplierRequestCount).isOne())
-                .as("a known bug; once it is fixed, keep only the inner assertion")
-                .isInstanceOf(AssertionError.class);
+        assertThat(supplierRequestCount).isOne();
     }
 
     private void restoreHubsAfter(Runnable outage) throws IOException {

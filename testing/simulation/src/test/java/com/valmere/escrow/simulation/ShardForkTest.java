@@ -1,28 +1,66 @@
 package com.valmere.escrow.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only two nodes of each shard that have merged a sale lose power, one just after the commit, and the other is rolled back. */
 class ShardForkTest extends SalvageFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 100, 150, 2_000})
     void theStoreStillHasTheSale(int powerLossDelayMs) {
+        forkShards(() -> {
+            sellItems(1, 1);
+            while (!hasMergedSale()) {
+                simulator.runFor(1);
+            }
+            simulator.runFor(powerLossDelayMs);
+        });
+
+        assertRecovered(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anAdjustmentJustBeforeThePowerLossSurvives() {
+        forkShards(() -> adjustItem("shipment"));
+
+        assertAdjustmentSurvives();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anAdjustmentOnThePreservedBranchSurvives() {
+        forkShards(() -> {
+            adjustItem("shipment");
+            simulator.runFor(2_000);
+        });
+
+        assertAdjustmentSurvives();
+    }
+
+    private void assertAdjustmentSurvives() {
+        salvage.restartStores(STORES, List.of());
+        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(9_001);
+    }
+
+    /** Runs {@code lostBranch} while hub 3 is down, and then rolls hub 2 back to before it. */
+    private void forkShards(Runnable lostBranch) {
         listHosts(3).forEach(SimulatedHost::losePower);
         simulator.runFor(SETTLE_TIME_MS);
         Map<SimulatedHost, SimulatedDisk> machineSnapshots = new LinkedHashMap<>();
         listHosts(2).forEach(host -> machineSnapshots.put(host, host.getDisk().copyBlockDevice()));
-        sellItems(1, 1);
-        while (!hasMergedSale()) {
-            simulator.runFor(1);
-        }
-        simulator.runFor(powerLossDelayMs);
+        lostBranch.run();
 
         listHubNodes().forEach(node -> simulator.getHost(node).losePower());
         listHubNodes().forEach(simulator.getNetwork()::resetConnections);
@@ -31,8 +69,6 @@ class ShardForkTest extends SalvageFixture {
             listHosts(hub).forEach(host -> cluster.startNode(host.getId()));
             simulator.runFor(SETTLE_TIME_MS);
         }
-
-        assertRecovered(1);
     }
 
     private boolean hasMergedSale() {

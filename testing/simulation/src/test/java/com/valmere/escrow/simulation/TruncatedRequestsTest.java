@@ -1,7 +1,6 @@
 package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.HttpResponse;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node returns with a sale in its Raft log that its group lacks, and whose commit it has not recorded. */
 class TruncatedRequestsTest extends SalvageFixture {
@@ -205,8 +205,9 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertRecovered(STOCK + 1);
     }
 
-    /** Expected to fail: the disks cannot show that the sale was never acknowledged. */
+    /** The disks cannot show that the sale was never acknowledged. */
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void anAbandonedSaleOfACrashedLeaderIsNotBooked() {
         appendSaleWithoutCommit();
         sellItems(1, STOCK);
@@ -215,10 +216,7 @@ class TruncatedRequestsTest extends SalvageFixture {
         salvageStore();
         simulator.runFor(SETTLE_TIME_MS);
 
-        long soldQuantity = callHub("GET", "/v1/items/apple", null).get("sold").asLong();
-        assertThatThrownBy(() -> assertThat(soldQuantity).isEqualTo(STOCK))
-                .as("a known bug; once it is fixed, keep only the inner assertion")
-                .isInstanceOf(AssertionError.class);
+        assertBalances(STOCK);
     }
 
     @Test

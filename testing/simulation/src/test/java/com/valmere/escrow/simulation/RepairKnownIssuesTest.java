@@ -1,0 +1,80 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues of salvages and rebuilds. Each test asserts the right outcome. */
+class RepairKnownIssuesTest extends SalvageFixture {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void retryOfASaleInAGapCountsOnce() throws IOException {
+        SimulatedNetwork.Cut uploadFilter = blockUploads();
+        Request sale = createSale(10);
+        client.await(sale);
+        simulator.runFor(UPLOAD_TIME_MS);
+        STORE_NODES.forEach(this::destroyNode);
+        uploadFilter.heal();
+        rebuildStore(List.of());
+
+        client.awaitAnswer(sale);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertBalances(10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void saleUnderAnIdentityOfPrunedHistoryIsSalvaged() throws IOException {
+        forkStore(() -> sellItems(1, 1), () -> {
+            lastSequence = 0;
+            sellItems(1, 10);
+        });
+        shiftWallClocks(listHubNodes(), 10);
+        pruneHistory(7);
+        simulator.runFor(COMPACTION_TIME_MS);
+
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertBalances(11);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusalStaysFinalAfterARebuildWithoutDisks() throws IOException {
+        Request sale = createSale(9_001);
+        assertThat(client.awaitAnswer(sale).status()).isEqualTo(409);
+        postOperation(2, "/v1/deliveries", Map.of("lines", createLines(1)));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        rebuildStore(List.of());
+
+        assertThat(client.awaitAnswer(sale).status()).isIn(409, 410);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void undecidedSignupOfAnImportedAccountIsRefusedOrListed() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        client.send(createWrite(1, "/v1/accounts", Map.of("account", "99")), _ -> {});
+        callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "99", "points", 5))));
+        simulator.runFor(1_000);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+
+        rebuildStore(logs);
+
+        assertThat(listDiscrepancies())
+                .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
+                .hasSameSizeAs(listArchivedSequences());
+    }
+}

@@ -1,0 +1,104 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.valmere.escrow.admin.salvage.Salvage;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues of a restore of the hubs. Each test asserts the right outcome. */
+class RestoreKnownIssuesTest extends SalvageFixture {
+    private Map<NodeId, SimulatedDisk> backups;
+
+    @BeforeEach
+    void backUpHubs() {
+        backups = createBackups(listHubNodes());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void signupIsNotAcceptedTwiceBeforeTheResync() throws IOException {
+        Map<String, ?> signup = Map.of("account", "77");
+        postOperation(1, "/v1/accounts", signup);
+        restoreHubs();
+
+        assertThat(client.awaitAnswer(createWrite(2, "/v1/accounts", signup)).status())
+                .isNotEqualTo(201);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void itemCreatedBeforeTheResyncDoesNotReplaceALostOne() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 8))));
+        restoreHubs();
+        for (String sku : List.of("coffee", "cocoa", "mate", "chai")) {
+            client.awaitAnswer(Request.ofWrite(HUB_NODES, "PUT", "/v1/items/" + sku, Map.of("name", sku)));
+        }
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+
+        assertThatCode(() -> salvage.restartStores(STORES, List.of())).doesNotThrowAnyException();
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(8);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatedResyncStillReportsMissingPositions() throws IOException {
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        rebuildStore(List.of());
+        sellItems(1, 10);
+        restoreHubs();
+        salvage.restartStores(STORES, List.of());
+        Salvage repeatedSalvage = new Salvage(new SimulatedAccess(simulator), STEP_TIMEOUT, _ -> {});
+
+        repeatedSalvage.restartStores(STORES, List.of());
+
+        assertThatThrownBy(repeatedSalvage::requireVerifiedLogs).hasMessageContaining("have positions");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void cancelledFindKeepsItsFeedId() throws IOException {
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        long slice = client.await(Request.ofGet(STORE_NODES, "/v1/items/apple"))
+                .get("slice")
+                .asLong();
+        postOperation(1, "/v1/sales", Map.of("lines", createLines(slice + 1), "goods_in_hand", true));
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("reason"))
+                .contains("found_cancelled");
+        List<String> ids = listHubFeedIds();
+        restoreHubs();
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listHubFeedIds()).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    private List<String> listHubFeedIds() {
+        return callHub("GET", "/v1/feed?sources=hub", null).findValuesAsString("id");
+    }
+
+    private void restoreHubs() throws IOException {
+        simulator.runFor(UPLOAD_TIME_MS);
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+    }
+}

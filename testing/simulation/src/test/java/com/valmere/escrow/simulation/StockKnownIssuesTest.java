@@ -1,0 +1,118 @@
+package com.valmere.escrow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.valmere.escrow.admin.salvage.StoppedLog;
+import com.valmere.escrow.hub.outbox.Receiver;
+import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.simulation.ApiClient.Request;
+import com.valmere.escrow.simulator.SimulatedDisk;
+import com.valmere.escrow.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues of counts and overruns. Each test asserts the right outcome. */
+class StockKnownIssuesTest extends SalvageFixture {
+    @Override
+    Receiver getCompensationWebhook() {
+        return new Receiver(URI.create("http://webhook.test"), 0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void countCorrectedAfterASaleKeepsTheUnlocatedStock() {
+        countItem(1, "apple", 12_000);
+        sellItems(1, 1);
+
+        countItem(1, "apple", 11);
+
+        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(8_999);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void countOfZeroKeepsTheDebtOfABackorder() {
+        createHeaters();
+        oversellHeaters();
+
+        STORES.forEach(store -> countItem(store, "heater", 0));
+
+        assertThat(callHub("GET", "/v1/items/heater", null).get("debt").asLong())
+                .isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void overrunKeepsItsCompensationIdAfterARestore() throws IOException {
+        createHeaters();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        oversellHeaters();
+        List<String> ids = listCompensationIds();
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listCompensationIds()).isEqualTo(ids);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void overrunThatALateSalvageFindsIsNotifiedOnce() throws IOException {
+        createHeaters();
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        oversellHeaters();
+        List<StoppedLog> logs = copyLogs();
+        rebuildStore(List.of());
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(2 * SETTLE_TIME_MS);
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(supplierRequestCount).as("notices").isOne();
+    }
+
+    private void createHeaters() {
+        callHub("PUT", "/v1/items/heater", Map.of("name", "Heater"));
+        client.await(new Request(
+                HUB_NODES,
+                "POST",
+                "/v1/items/heater/adjustments",
+                Map.of("Idempotency-Key", "shipment"),
+                Map.of("quantity", 18, "reason", "shipment", "allocation", "even")));
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    /** Sells 20 of the 18 units. */
+    private void oversellHeaters() {
+        SimulatedNetwork.Cut cut = cutStore();
+        postLine(1, "/v1/sales", "heater", 6);
+        simulator.runFor(COMPACTION_TIME_MS);
+        postLine(2, "/v1/sales", "heater", 14);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+        assertThat(listCompensationIds()).hasSize(1);
+    }
+
+    private List<String> listCompensationIds() {
+        return callHub("GET", "/v1/compensations", null).findValuesAsString("id");
+    }
+
+    private void countItem(int store, String sku, long quantity) {
+        postLine(store, "/v1/counts", sku, quantity);
+        simulator.runFor(UPLOAD_TIME_MS);
+    }
+
+    private void postLine(int store, String path, String sku, long quantity) {
+        postOperation(store, path, Map.of("lines", List.of(Map.of("sku", sku, "quantity", quantity))));
+    }
+}

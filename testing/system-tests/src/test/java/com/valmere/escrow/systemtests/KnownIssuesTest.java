@@ -1,0 +1,69 @@
+package com.valmere.escrow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import com.valmere.escrow.admin.process.PortReservation;
+import com.valmere.escrow.systemtests.harness.CommandResult;
+import com.valmere.escrow.systemtests.harness.Distribution;
+import com.valmere.escrow.systemtests.harness.StartsChain;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the scenarios of the README's known issues. Each asserts the right outcome on real processes, and is expected to fail. One
+ * that races for a window has the line {@value #INTERMITTENT_MARKER}, and may pass.
+ */
+class KnownIssuesTest {
+    private static final Path DIRECTORY = Path.of("src/test/python").toAbsolutePath();
+    private static final String INTERMITTENT_MARKER = "May pass by chance.";
+    private static final int PORT_COUNT = 128;
+
+    static List<String> listScenarios() throws IOException {
+        try (Stream<Path> files = Files.list(DIRECTORY.resolve("known_issues"))) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Test
+    void theReadmeLinksEachScenario() throws IOException {
+        assertThat(Files.readString(Distribution.PROJECT_DIRECTORY.resolve("README.md")))
+                .contains(listScenarios());
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listScenarios")
+    @EnabledIfSystemProperty(named = "extended", matches = "true", disabledReason = "needs -Dextended")
+    @StartsChain
+    void scenarioStillFails(String name) throws IOException {
+        Path scenario = DIRECTORY.resolve("known_issues").resolve(name);
+        try (PortReservation ports = PortReservation.reservePorts(PORT_COUNT)) {
+            ProcessBuilder process = new ProcessBuilder("python3", "-B", scenario.toString())
+                    .directory(Distribution.PROJECT_DIRECTORY.toFile());
+            process.environment().put("PYTHONPATH", DIRECTORY.toString());
+            process.environment()
+                    .put("ESCROW", Distribution.getHome().resolve("bin/escrow").toString());
+            process.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
+
+            CommandResult result = CommandResult.runProcess(process);
+
+            String verdict = result.output().strip().lines().reduce("", (_, last) -> last);
+            assumeFalse(verdict.startsWith("ERROR SetupError"), "the scenario missed its trigger: " + verdict);
+            assumeFalse(
+                    verdict.startsWith("PASS") && Files.readString(scenario).contains(INTERMITTENT_MARKER),
+                    "the scenario missed its window");
+            assertThat(verdict)
+                    .as(
+                            "the verdict; if the bug is fixed, replace the scenario with a regression test%n%s",
+                            result.errorOutput())
+                    .startsWith("FAIL");
+        }
+    }
+}

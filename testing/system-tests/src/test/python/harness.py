@@ -1,0 +1,306 @@
+"""A loopback chain with fault injection, and the assertions and entry point of every scenario."""
+
+import contextlib
+import csv
+import http.client
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import traceback
+from dataclasses import dataclass
+from pathlib import Path
+
+ESCROW = os.environ.get("ESCROW", "./bin/escrow")
+BASE_PORT = int(os.environ.get("BASE_PORT", "9000"))
+HOST = "127.0.0.1"
+COMMAND_TIMEOUT_S = 300
+EXIT_CODES = {"PASS": 0, "FAIL": 1, "ERROR": 2}
+
+
+class OutcomeError(Exception):
+    """The product's outcome differs from the expected one: FAIL."""
+
+
+class SetupError(Exception):
+    """A precondition does not hold, so the outcome was not tested: ERROR."""
+
+
+def assert_outcome(condition, message):
+    if not condition:
+        raise OutcomeError(message)
+
+
+def require_precondition(condition, message):
+    if not condition:
+        raise SetupError(message)
+
+
+def require_accepted(response):
+    """Return the body of a 2xx response, and raise SetupError for any other status."""
+    require_precondition(response.is_accepted, f"expected 2xx, got {response.status} {response.body}")
+    return response.body
+
+
+def wait_until(predicate, timeout_s=60, interval_s=0.2):
+    """Return whether predicate() became true within timeout_s."""
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() >= deadline:
+            return False
+        time.sleep(interval_s)
+    return True
+
+
+def set_termination_handler(handler):
+    signal.signal(signal.SIGINT, handler)
+    signal.signal(signal.SIGTERM, handler)
+
+
+def raise_interrupt_once(signal_number, _frame):
+    """A signal can arrive from both the parent and the process group. The second must not abort the cleanup."""
+    set_termination_handler(signal.SIG_IGN)
+    raise KeyboardInterrupt(f"received {signal.Signals(signal_number).name}")
+
+
+@dataclass
+class Response:
+    """A status of 0 means a timeout or a connection error."""
+
+    status: int
+    body: dict
+
+    @property
+    def is_accepted(self):
+        return 200 <= self.status < 300
+
+    @property
+    def is_final(self):
+        return 0 < self.status < 500 and self.status not in (408, 429)
+
+
+class Chain:
+    """A local cluster in a temporary directory. Its ports start at BASE_PORT."""
+
+    def __init__(self):
+        self.work_directory = Path(tempfile.mkdtemp(prefix="escrow-scenario-")).resolve()
+        self.directory = self.work_directory / "chain"
+        self.sequences = itertools.count(1)
+        self.nodes = {}
+        self.admin_token = None
+        self.till_tokens = {}
+        self.processes = []
+
+    # Lifecycle and commands
+
+    def start_cluster(self, store_count, shard_count):
+        options = ["--stores", store_count, "--shards", shard_count, "--base-port", BASE_PORT]
+        self.run_command("cluster up", *options)
+        self.refresh_nodes()
+
+    def close(self):
+        set_termination_handler(signal.SIG_IGN)
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        if self.directory.exists():
+            self.run_command("cluster down", check=False)
+        shutil.rmtree(self.work_directory, ignore_errors=True)
+
+    def start_command(self, command, *arguments):
+        process = subprocess.Popen(
+            [ESCROW, *command.split(), "--dir", self.directory, *map(str, arguments)],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        self.processes.append(process)
+        return process
+
+    def run_command(self, command, *arguments, check=True):
+        """Return the CompletedProcess. If check is true, a nonzero exit code raises SetupError."""
+        process = self.start_command(command, *arguments)
+        try:
+            stdout, stderr = process.communicate(timeout=COMMAND_TIMEOUT_S)
+        except subprocess.TimeoutExpired as error:
+            raise SetupError(str(error)) from error
+        if check and process.returncode:
+            raise SetupError(f"'escrow {command}' exited with {process.returncode}: {stderr or stdout}")
+        return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def refresh_nodes(self):
+        status = json.loads(self.run_command("cluster status", "--json").stdout)
+        self.nodes = {node["id"]: node for node in status["nodes"]}
+        self.admin_token, self.till_tokens = status["admin_token"], status["till_tokens"]
+
+    def list_nodes(self, prefix):
+        return [node_id for node_id in self.nodes if node_id.startswith(prefix)]
+
+    def list_store_nodes(self, store):
+        return self.list_nodes(f"store-{store}-")
+
+    def get_data_directory(self, node_id):
+        return self.directory / "data" / node_id
+
+    def write_csv(self, header, rows):
+        """Return the path of a new CSV file with the comma-separated header and the rows."""
+        path = self.work_directory / f"import-{next(self.sequences)}.csv"
+        with path.open("w", newline="") as file:
+            csv.writer(file).writerows(itertools.chain([header.split(",")], rows))
+        return path
+
+    # Requests
+
+    def send_request(self, node_id, method, path, body=None, headers=None):
+        node = self.nodes[node_id]
+        token = self.till_tokens[str(node["store"])] if node["role"] == "store" else self.admin_token
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", **(headers or {})}
+        connection = http.client.HTTPConnection(node["url"].removeprefix("http://"), timeout=10)
+        try:
+            connection.request(method, path, None if body is None else json.dumps(body), headers)
+            response = connection.getresponse()
+            content = response.read()
+            return Response(response.status, json.loads(content) if content.startswith(b"{") else {})
+        except (OSError, http.client.HTTPException) as error:
+            return Response(0, {"code": type(error).__name__})
+        finally:
+            connection.close()
+
+    def send_with_retry(self, node_ids, method, path, body=None, headers=None, timeout_s=20):
+        """Try node_ids in rotation. Return the first final response, or the last one after timeout_s."""
+        deadline = time.monotonic() + timeout_s
+        for node_id in itertools.cycle(node_ids):
+            response = self.send_request(node_id, method, path, body, headers)
+            if response.is_final or time.monotonic() >= deadline:
+                return response
+            time.sleep(0.05)
+
+    def send_to_hub(self, method, path, body=None, headers=None):
+        return self.send_with_retry(self.list_nodes("hub-"), method, path, body, headers)
+
+    def send_to_store(self, store, method, path, body=None, timeout_s=20):
+        return self.send_with_retry(self.list_store_nodes(store), method, path, body, timeout_s=timeout_s)
+
+    def read_hub(self, path):
+        return require_accepted(self.send_to_hub("GET", path))
+
+    def post_operation(self, store, endpoint, timeout_s=20, **fields):
+        body = {"till": "1", "sequence": next(self.sequences), **fields}
+        return self.send_to_store(store, "POST", f"/v1/{endpoint}", body, timeout_s)
+
+    def post_sale(self, store, sku, quantity=1, **fields):
+        return self.post_operation(store, "sales", lines=[{"sku": sku, "quantity": quantity}], **fields)
+
+    def add_stock(self, sku, quantity):
+        """Idempotent for each sku."""
+        body = {"quantity": quantity, "reason": "test", "allocation": "even"}
+        headers = {"Idempotency-Key": f"adjustment-{sku}"}
+        require_accepted(self.send_to_hub("POST", f"/v1/items/{sku}/adjustments", body, headers))
+
+    def create_item(self, sku, stock, **fields):
+        require_accepted(self.send_to_hub("PUT", f"/v1/items/{sku}", {"name": sku, **fields}))
+        self.add_stock(sku, stock)
+
+    # State
+
+    def read_mode(self, store):
+        return self.send_to_store(store, "GET", "/v1/status").body.get("mode")
+
+    def find_leader(self, store):
+        for _ in range(100):
+            for node_id in self.list_store_nodes(store):
+                if self.send_request(node_id, "GET", "/v1/status").body.get("is_leader"):
+                    return node_id
+            time.sleep(0.2)
+        raise SetupError(f"store {store} has no leader")
+
+    def wait_for_mode(self, store, mode):
+        require_precondition(wait_until(lambda: self.read_mode(store) == mode), f"store {store} is not {mode}")
+
+    def wait_for_merge(self, store):
+        """Wait until all three hubs have merged and archived the store's current position."""
+        position = require_accepted(self.send_request(self.find_leader(store), "GET", "/v1/status"))["position"]
+
+        def is_merged(hub):
+            progress = self.send_request(f"hub-{hub}-1", "GET", f"/v1/stores/{store}").body
+            return min(progress.get("merged_position", -1), progress.get("archived_position", -1)) >= position
+
+        is_complete = wait_until(lambda: all(map(is_merged, (1, 2, 3))))
+        require_precondition(is_complete, f"store {store} is not merged through position {position}")
+
+    # Faults
+
+    def cut_store(self, store):
+        self.run_command("cluster cut", "--stores", store)
+        self.wait_for_mode(store, "partitioned")
+
+    def heal_store(self, store):
+        self.run_command("cluster heal", "--stores", store)
+
+    def signal_nodes(self, node_ids, signal_number):
+        for node_id in node_ids:
+            require_precondition(self.nodes[node_id]["pid"], f"{node_id} is not running")
+            os.kill(self.nodes[node_id]["pid"], signal_number)
+
+    def kill_nodes(self, node_ids):
+        self.signal_nodes(node_ids, signal.SIGKILL)
+        time.sleep(0.5)
+
+    def start_nodes(self, node_ids, check=True):
+        self.run_command("cluster start", *node_ids, check=check)
+        self.refresh_nodes()
+
+    def destroy_nodes(self, node_ids):
+        """Kill the nodes and delete their data directories."""
+        self.kill_nodes(node_ids)
+        for node_id in node_ids:
+            shutil.rmtree(self.get_data_directory(node_id))
+
+    # Runbooks of docs/operations.md. Update them when that file changes.
+
+    def back_up_hubs(self):
+        """Follow 'Back up the hubs', and wait until every store is connected again."""
+        for hub in (1, 2):
+            node_ids = self.list_nodes(f"hub-{hub}-")
+            self.run_command("cluster stop", *node_ids)
+            for node_id in node_ids:
+                shutil.copytree(self.get_data_directory(node_id), self.work_directory / "backup" / node_id)
+            self.start_nodes(node_ids)
+            self.run_command("host wait", "--host", HOST, "--node", ",".join(node_ids))
+        for store in self.till_tokens:
+            self.wait_for_mode(store, "connected")
+
+    def restore_hubs(self):
+        """Destroy all hubs, then follow step 1 of 'Restore the hubs'."""
+        self.destroy_nodes(self.list_nodes("hub-"))
+        node_ids = self.list_nodes("hub-1-") + self.list_nodes("hub-2-")
+        for node_id in node_ids:
+            shutil.copytree(self.work_directory / "backup" / node_id, self.get_data_directory(node_id))
+        self.run_command("host trust", "--host", HOST, "--node", ",".join(node_ids))
+        self.start_nodes(self.list_nodes("hub-"))
+
+    def resync_stores(self, *options, check=True):
+        """Follow step 2 of 'Restore the hubs'."""
+        return self.run_command("store resync", "--timeout-s", 60, *options, check=check)
+
+
+def run_scenario(scenario, store_count=1, shard_count=1):
+    """Call scenario(chain) on a new chain, print the result as the last line, and exit with its EXIT_CODES value."""
+    set_termination_handler(raise_interrupt_once)
+    result, detail = "PASS", ""
+    try:
+        with contextlib.closing(Chain()) as chain:
+            chain.start_cluster(store_count, shard_count)
+            scenario(chain)
+    except OutcomeError as error:
+        result, detail = "FAIL", str(error)
+    except (Exception, KeyboardInterrupt) as error:
+        traceback.print_exc()
+        result, detail = "ERROR", f"{type(error).__name__}: {error}"
+    print(result, *detail.split(), flush=True)
+    os._exit(EXIT_CODES[result])  # Does not join threads that still retry requests.
