@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.valmere.escrow.protocol.KeySum;
 import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.store.StoreFixture.Answer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voids and returns never undo more than their original did. */
 class ReversalTest {
@@ -120,6 +123,66 @@ class ReversalTest {
         assertThat(returnCheese(STORE, sequence, 2, 0).status()).isEqualTo(201);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlyReturnOfAnotherItemAndAccountDoesNotCountAgainstTheSale(boolean isVoid) {
+        store.addItem("bread", 10);
+        store.addAccount("43", 100, 100);
+        Map<String, Object> lateSale = store.createBody(createSale(5, 5, 40));
+        long sequence = (Long) lateSale.get("sequence");
+        Map<String, Object> unrelated =
+                Map.of("lines", List.of(createLine("bread", 1)), "account", "43", "reverse_points", 3);
+        assertThat(postReturn(sequence, unrelated).status()).isEqualTo(201);
+        assertThat(store.post("/v1/sales", lateSale).status()).isEqualTo(201);
+
+        Answer reversal = isVoid ? voidSale(sequence) : refundCheese(sequence, 5, 5, 40);
+
+        assertThat(reversal.status()).isEqualTo(201);
+        assertThat(getBalance()).isEqualTo(100);
+        assertThat(postReturn(sequence, unrelated).getSummary()).isEqualTo("exceeds_original");
+        assertThat(refundPoints(sequence, 1).getSummary()).isEqualTo("exceeds_original");
+    }
+
+    @Test
+    void anEarlyReturnAboveItsSaleLeavesOnlyThePaymentRefundable() {
+        Map<String, Object> lateSale = store.createBody(createSale(5, 5, 40));
+        long sequence = (Long) lateSale.get("sequence");
+        assertThat(returnCheese(STORE, sequence, 9, 9).status()).isEqualTo(201);
+        assertThat(store.post("/v1/sales", lateSale).status()).isEqualTo(201);
+
+        assertThat(voidSale(sequence).getSummary()).isEqualTo("exceeds_original");
+        assertThat(refundCheese(sequence, 1, 0, 40).getSummary()).isEqualTo("exceeds_original");
+        assertThat(postReturn(sequence, Map.of("lines", List.of(), "account", "42", "reverse_points", 1))
+                        .getSummary())
+                .isEqualTo("exceeds_original");
+        assertThat(refundPoints(sequence, 40).status()).isEqualTo(201);
+        assertThat(refundPoints(sequence, 1).getSummary()).isEqualTo("exceeds_original");
+    }
+
+    @Test
+    void aVoidAfterAnEarlyReturnRefusesTheUnsentSale() {
+        Map<String, Object> lateSale = store.createBody(createSale(5, 5, 40));
+        long sequence = (Long) lateSale.get("sequence");
+        assertThat(returnCheese(STORE, sequence, 3, 0).status()).isEqualTo(201);
+
+        assertThat(voidSale(sequence).status()).isEqualTo(201);
+
+        assertThat(store.post("/v1/sales", lateSale).getSummary()).isEqualTo("voided");
+        assertThat(returnCheese(STORE, sequence, 1, 0).getSummary()).isEqualTo("exceeds_original");
+        assertThat(getBalance()).isEqualTo(100);
+    }
+
+    @Test
+    void aVoidOfARefusedSaleSucceedsAfterAnEarlyReturn() {
+        store.partitionStore();
+        Map<String, Object> lateSale = store.createBody(createSale(2_000, 5, 0));
+        long sequence = (Long) lateSale.get("sequence");
+        assertThat(returnCheese(STORE, sequence, 3, 1).status()).isEqualTo(201);
+        assertThat(store.post("/v1/sales", lateSale).status()).isEqualTo(409);
+
+        assertThat(voidSale(sequence).status()).isEqualTo(201);
+    }
+
     @Test
     void damagedGoodsAreNotRestocked() {
         store.postOperation("/v1/returns", Map.of("lines", List.of(createLine("cheese", 3)), "restock", false));
@@ -151,6 +214,30 @@ class ReversalTest {
 
     private Answer voidSale(long sequence) {
         return store.postOperation("/v1/voids", Map.of("original", Map.of("till", TILL, "sequence", sequence)));
+    }
+
+    private Answer refundPoints(long sequence, long points) {
+        return postReturn(sequence, Map.of("lines", List.of(), "account", "42", "restore_points", points));
+    }
+
+    private Answer refundCheese(long sequence, long grams, long reversePoints, long restorePoints) {
+        return postReturn(
+                sequence,
+                Map.of(
+                        "lines",
+                        List.of(createLine("cheese", grams)),
+                        "account",
+                        "42",
+                        "reverse_points",
+                        reversePoints,
+                        "restore_points",
+                        restorePoints));
+    }
+
+    private Answer postReturn(long sequence, Map<String, Object> fields) {
+        Map<String, Object> body = new HashMap<>(fields);
+        body.put("original", Map.of("store", STORE, "till", TILL, "sequence", sequence));
+        return store.postOperation("/v1/returns", body);
     }
 
     private Answer returnCheese(int originalStore, long sequence, long grams, long points) {

@@ -2,6 +2,7 @@ package com.valmere.escrow.store.state;
 
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
@@ -16,8 +17,8 @@ import com.valmere.escrow.store.wire.Refusal;
 import com.valmere.escrow.store.wire.ReturnedTotals;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class Reversals {
 
     /** A void of a refused or unseen sale succeeds and undoes nothing: the till does not know the sale's outcome. */
     Refusal.@Nullable Code prepareVoid(Outcome.Builder outcome) {
-        if (lastReversal != null || isVoided()) {
+        if (isVoided() || hasCountedReturn()) {
             return isVoided() ? Refusal.Code.CODE_ALREADY_VOIDED : Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
         if (isOtherOperation()) {
@@ -98,14 +99,67 @@ final class Reversals {
 
     /** A return that overtakes its sale counts against it. The bounds, which no sale exceeds, limit the totals. */
     private Refusal.@Nullable Code prepareEarlyReturn(Operation.Return saleReturn, Outcome.Builder outcome) {
-        ReturnedTotals totals = addReturn(saleReturn);
-        if (totals.getItems().getKeysCount() > Limits.MAX_LINE_COUNT
-                || Stream.concat(totals.getItems().getQuantitiesList().stream(), Stream.of(totals.getPoints()))
+        Long2LongLinkedOpenHashMap quantities = sumQuantities(getEarlierTotals(), saleReturn.lines());
+        if (saleReturn.reversePoints() > 0) {
+            quantities.addTo(saleReturn.accountKey(), saleReturn.reversePoints());
+        }
+        if (quantities.size() > Limits.MAX_LINE_COUNT + 1
+                || quantities
+                        .values()
+                        .longStream()
                         .anyMatch(total -> total > Limits.MAX_LINE_COUNT * Limits.MAX_QUANTITY)) {
             return Refusal.Code.CODE_EXCEEDS_ORIGINAL;
         }
-        outcome.setReturnedTotals(totals);
+        outcome.setReturnedTotals(getEarlierTotals().toBuilder().setItems(encodeQuantities(quantities)));
         return null;
+    }
+
+    /** Returns whether a return prevents a void. Early returns do so only if they undid a part of an accepted sale. */
+    private boolean hasCountedReturn() {
+        if (lastReversal == null) {
+            return false;
+        }
+        if (original == null) {
+            return !mayOriginalArrive() || state.getLog().findOutcome(identity) != null;
+        }
+        ReturnedTotals totals = getEarlierTotals();
+        return !isEarlyReturn(lastReversal, original) || totals.getItems().getKeysCount() > 0 || totals.getPoints() > 0;
+    }
+
+    private boolean isEarlyReturn(LogRecord saleReturn, LogRecord sale) {
+        return state.isAtLeast(FormatVersion.V3) && saleReturn.getPosition() < sale.getPosition();
+    }
+
+    /** Returns what the accepted returns count against the original. */
+    private ReturnedTotals getEarlierTotals() {
+        if (lastReversal == null) {
+            return ReturnedTotals.getDefaultInstance();
+        }
+        ReturnedTotals totals = lastReversal.getOutcome().getReturnedTotals();
+        return original != null && isEarlyReturn(lastReversal, original)
+                ? clampToSale(totals, original.getOutcome())
+                : totals;
+    }
+
+    /** Nothing has checked {@code earlyTotals} against the sale. The hubs list their excess, which must not block a refund. */
+    private static ReturnedTotals clampToSale(ReturnedTotals earlyTotals, Outcome saleOutcome) {
+        EncodedRequest sale = saleOutcome.getRequest();
+        if (saleOutcome.hasRefusal() || sale.getType() != EncodedRequest.Type.TYPE_SALE) {
+            return ReturnedTotals.getDefaultInstance();
+        }
+        Long2LongLinkedOpenHashMap quantities = sumQuantities(earlyTotals, List.of());
+        long points = sale.getEarnPoints() > 0 ? quantities.get(sale.getAccountKey()) : 0;
+        Long2LongMap sold = Coverage.sumDebits(sale);
+        Long2LongLinkedOpenHashMap counted = new Long2LongLinkedOpenHashMap();
+        for (long key : quantities.keySet().toLongArray()) {
+            if (Keys.isItem(key) && sold.containsKey(key)) {
+                counted.put(key, Math.min(quantities.get(key), sold.get(key)));
+            }
+        }
+        return ReturnedTotals.newBuilder()
+                .setItems(encodeQuantities(counted))
+                .setPoints(Math.min(points, sale.getEarnPoints()))
+                .build();
     }
 
     private boolean mayOriginalArrive() {
@@ -191,26 +245,30 @@ final class Reversals {
     }
 
     private ReturnedTotals addReturn(Operation.Return saleReturn) {
-        ReturnedTotals earlier = lastReversal == null
-                ? ReturnedTotals.getDefaultInstance()
-                : lastReversal.getOutcome().getReturnedTotals();
-        Long2LongLinkedOpenHashMap quantities = new Long2LongLinkedOpenHashMap();
-        for (int i = 0; i < earlier.getItems().getKeysCount(); i++) {
-            quantities.put(earlier.getItems().getKeys(i), earlier.getItems().getQuantities(i));
-        }
-        for (Line line : saleReturn.lines()) {
-            quantities.addTo(line.itemKey(), line.quantity());
-        }
+        ReturnedTotals earlier = getEarlierTotals();
         long giftCardAmount =
                 saleReturn.giftCard() == null ? 0 : saleReturn.giftCard().amount();
         return ReturnedTotals.newBuilder()
-                .setItems(KeyQuantities.newBuilder()
-                        .addAllKeys(quantities.keySet())
-                        .addAllQuantities(quantities.values()))
+                .setItems(encodeQuantities(sumQuantities(earlier, saleReturn.lines())))
                 .setPoints(Math.addExact(earlier.getPoints(), saleReturn.reversePoints()))
                 .setRestoredPoints(Math.addExact(earlier.getRestoredPoints(), saleReturn.restorePoints()))
                 .setGiftCardAmount(Math.addExact(earlier.getGiftCardAmount(), giftCardAmount))
                 .build();
+    }
+
+    private static Long2LongLinkedOpenHashMap sumQuantities(ReturnedTotals earlier, List<Line> lines) {
+        Long2LongLinkedOpenHashMap quantities = new Long2LongLinkedOpenHashMap();
+        for (int i = 0; i < earlier.getItems().getKeysCount(); i++) {
+            quantities.put(earlier.getItems().getKeys(i), earlier.getItems().getQuantities(i));
+        }
+        for (Line line : lines) {
+            quantities.addTo(line.itemKey(), line.quantity());
+        }
+        return quantities;
+    }
+
+    private static KeyQuantities.Builder encodeQuantities(Long2LongMap quantities) {
+        return KeyQuantities.newBuilder().addAllKeys(quantities.keySet()).addAllQuantities(quantities.values());
     }
 
     private static boolean exceedsSale(ReturnedTotals totals, EncodedRequest sale) {
