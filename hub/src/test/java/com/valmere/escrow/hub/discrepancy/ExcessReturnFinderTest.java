@@ -10,6 +10,7 @@ import com.valmere.escrow.hub.wire.ExcessReturnQuery;
 import com.valmere.escrow.hub.wire.Reversal;
 import com.valmere.escrow.protocol.Checksums;
 import com.valmere.escrow.protocol.Identity;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Line;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.Operation;
@@ -22,10 +23,12 @@ import com.valmere.escrow.runtime.Disk;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.UnavailableException;
+import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.simulator.SimulatedHost;
 import com.valmere.escrow.simulator.Simulator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -176,6 +179,29 @@ class ExcessReturnFinderTest {
                 .returns(60L, ExcessReturn::getGiftCardAmount);
     }
 
+    /** Before format version 3, a store accepted refunds of another store's sale, and the archive retains them. */
+    @Test
+    void refundsAboveThePaymentAreListedWithTheirExcess() {
+        long accountKey = Keys.ofAccount("42");
+        long cardKey = Keys.ofGiftCard(1);
+        Operation sale =
+                new Operation.Sale(List.of(), accountKey, 0, 40, new Operation.GiftCardAmount(cardKey, "0001", 2_000));
+        BlockEncoder encoder = new BlockEncoder(1, 0);
+        encoder.add(new RecordedOperation(
+                1, 1, Mode.CONNECTED, new TillRequest(new Identity("t", 1), sale, null, null), null));
+        simulator.await(storage.append(encoder.finish(1)));
+
+        assertThat(checkReversals(List.of(createRefund(1, accountKey, 40, cardKey, 2_000))))
+                .isEmpty();
+        List<ExcessReturn> listed = checkReversals(List.of(
+                createRefund(2, accountKey, 1, cardKey, 300), createRefund(3, accountKey, 0, Keys.ofGiftCard(2), 50)));
+
+        assertThat(listed).hasSize(1);
+        HttpResponse response = HttpResponse.ofJson(200, Discrepancy.Excess.of(listed.getFirst(), Long::toString));
+        assertThat(new String(response.bodyEncoder().get(), StandardCharsets.UTF_8))
+                .contains("\"points\":0,", "\"restored_points\":1,", "\"gift_card_amount\":350,");
+    }
+
     @Test
     void evictedReturnsAreRequestedAgainOnceTheirSalesHaveArrived() {
         List<Reversal> returns = createReturns(2, 1, RETURN_COUNT);
@@ -294,6 +320,17 @@ class ExcessReturnFinderTest {
         return LongStream.rangeClosed(firstSequence, lastSequence)
                 .mapToObj(sequence -> createReturn(store, sequence, sequence))
                 .toList();
+    }
+
+    private static Reversal createRefund(long sequence, long accountKey, long points, long cardKey, long amount) {
+        return createReturn(2, sequence, 1).toBuilder()
+                .clearItemKeys()
+                .clearQuantities()
+                .setAccountKey(accountKey)
+                .setRestoredPoints(points)
+                .setGiftCardKey(cardKey)
+                .setGiftCardAmount(amount)
+                .build();
     }
 
     private static Reversal createReturn(int store, long sequence, long originalSequence) {

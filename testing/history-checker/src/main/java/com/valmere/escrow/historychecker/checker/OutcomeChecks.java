@@ -81,7 +81,7 @@ record OutcomeChecks(History history, Report report) {
     }
 
     /** The other checks cover the causes that depend on other operations. */
-    private static boolean isRefusalPlausible(Operation refusal) {
+    private boolean isRefusalPlausible(Operation refusal) {
         var response = refusal.outcome().response();
         return switch (refusal.getCode()) {
             case "insufficient_stock" ->
@@ -101,10 +101,29 @@ record OutcomeChecks(History history, Report report) {
             case "already_voided", "exceeds_original" -> refusal.getBody().has("original");
             case "original_not_found" ->
                 refusal.isIn("returns")
-                        && (refusal.getBody().has("restore_points")
-                                || refusal.getBody().has("gift_card"));
+                        && (Json.getLong(refusal.getBody(), "restore_points") > 0
+                                || refusal.getBody().has("gift_card"))
+                        && !isOriginalRecordedBefore(refusal);
             default -> false;
         };
+    }
+
+    /**
+     * Returns whether the store of {@code refund} had acknowledged its original, or a later position, before {@code refund}
+     * was first sent. A run without disasters neither forks a log nor outlasts the retention period.
+     */
+    private boolean isOriginalRecordedBefore(Operation refund) {
+        int store = refund.identity().store();
+        return history.findOperation(refund.getOriginal())
+                .filter(original -> original.identity().store() == store)
+                .filter(original -> original.getAnsweredUs() < refund.sentUs()
+                        || (original.isAccepted()
+                                && history.listOperations().stream()
+                                        .anyMatch(later -> later.identity().store() == store
+                                                && later.getAnsweredUs() < refund.sentUs()
+                                                && later.isAccepted()
+                                                && later.getPosition() > original.getPosition())))
+                .isPresent();
     }
 
     private void checkAdjustment(List<Event> attempts) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,25 @@ class PlantedBugTest {
     @Test
     void everyRuleHasAPlantedBug() {
         assertThat(listBugs().map(Bug::rule)).contains(Rule.values());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, true", "1, 0, false", "0, 2000000, false"})
+    void originalNotFoundIsAViolationOnlyAtTheStoreThatHoldsTheSale(
+            long storeOffset, long sequenceOffset, boolean isViolation) throws IOException {
+        var editor = new HistoryEditor(Bug.DEFAULT_GOLDEN_NAME);
+        long startUs = editor.findLastEvent(Kind.AUDIT).endUs();
+        Event refusal = editor.addCopy(editor.findOnlyReturn().outcome(), startUs, 409, false);
+        addToField(refusal.request(), "sequence", 1_000_000);
+        addToField(refusal.request().get("original"), "store", storeOffset);
+        addToField(refusal.request().get("original"), "sequence", sequenceOffset);
+        addToField(refusal.request(), "restore_points", 1);
+        ((ObjectNode) refusal.response()).put("code", "original_not_found");
+        var report = new Report();
+
+        new OutcomeChecks(new History(editor.events), report).checkAll();
+
+        assertThat(report.getViolatedRules().contains(Rule.REFUSAL_HAS_CAUSE)).isEqualTo(isViolation);
     }
 
     @ParameterizedTest
