@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** The excess returns and parked points that the hubs of a simulated chain list. */
 class DiscrepancyTest extends ChainFixture {
@@ -174,6 +176,30 @@ class DiscrepancyTest extends ChainFixture {
     }
 
     /** Returns, at {@code store}, items of a sale of store 1. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void listsEveryReversalOfASale() {
+        int returnCount = 300;
+        int sequence = sellItems(1, 1).get("sequence").asInt();
+        cutStore(2);
+        simulator.runFor(SETTLE_TIME_MS);
+        for (int index = 0; index < returnCount; index++) {
+            returnItems(2, 1, sequence);
+        }
+
+        simulator.getNetwork().healAll();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        List<JsonNode> discrepancies = listDiscrepancies();
+        assertThat(discrepancies.stream()
+                        .flatMap(entry -> entry.path("reversals").valueStream())
+                        .count())
+                .as(
+                        "reversals in %s",
+                        discrepancies.stream().map(entry -> entry.get("kind")).toList())
+                .isEqualTo(returnCount);
+    }
+
     private void returnItems(int store, long quantity, int originalSequence) {
         Map<String, ?> original = Map.of("store", 1, "till", "t", "sequence", originalSequence);
         postOperation(store, "/v1/returns", Map.of("lines", createLines(quantity), "original", original));

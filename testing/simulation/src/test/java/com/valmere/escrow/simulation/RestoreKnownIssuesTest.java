@@ -10,15 +10,18 @@ import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** The README's known issues of a restore of the hubs. Each test asserts the right outcome. */
 class RestoreKnownIssuesTest extends SalvageFixture {
     private Map<NodeId, SimulatedDisk> backups;
+    private String feedCursor = "0";
 
     @BeforeEach
     void backUpHubs() {
@@ -90,6 +93,93 @@ class RestoreKnownIssuesTest extends SalvageFixture {
         simulator.runFor(SETTLE_TIME_MS);
 
         assertThat(listHubFeedIds()).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatedStockImportThatFollowedADeliveryAddsNothing() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "Tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        backUpHubs();
+        postOperation(1, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 50))));
+        simulator.runFor(UPLOAD_TIME_MS);
+        Map<String, ?> rows = Map.of("rows", List.of(Map.of("store", 1, "sku", "tea", "stock", 50)));
+        callHub("POST", "/v1/imports/stock", rows);
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .isEqualTo(50);
+        restoreHubs();
+
+        callHub("POST", "/v1/imports/stock", rows);
+        salvage.restartStores(STORES, List.of());
+
+        assertThat(callHub("GET", "/v1/items/tea", null).get("on_hand").asLong())
+                .as("after the resync")
+                .isEqualTo(50);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatedAdjustmentKeepsItsFeedId() throws IOException {
+        adjustItem("shipment");
+        List<String> ids = listHubFeedIds();
+        restoreHubs();
+
+        adjustItem("shipment");
+
+        assertThat(listHubFeedIds()).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void staleFeedDeliversTheAdjustmentsOfTheRestoredLedger() throws IOException {
+        adjustItem("lost");
+        simulator.runFor(UPLOAD_TIME_MS);
+        readFeed("&consistency=stale");
+        restoreHubs();
+        salvage.restartStores(STORES, List.of());
+
+        adjustItem("new");
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(readFeed("&consistency=stale"))
+                .flatMap(entry -> entry.findValuesAsString("idempotency_key"))
+                .contains("new");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void feedDeliversASaleOfARolledBackStore() throws IOException {
+        Map<NodeId, SimulatedDisk> storeBackups = createBackups(STORE_NODES);
+        sellItems(1, 1);
+        sellItems(1, 1);
+        simulator.runFor(UPLOAD_TIME_MS);
+        readFeed("");
+        SimulatedNetwork.Cut cut = cutStore();
+        restoreHubs();
+        restoreBackups(STORE_NODES, storeBackups);
+        sellItems(1, 1);
+        cut.heal();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(STORES, List.of());
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(listArchivedSequences()).containsExactly(3L);
+        assertThat(readFeed(""))
+                .map(entry -> entry.at("/data/sequence").asInt())
+                .contains(3);
+    }
+
+    /** Returns the entries after {@code feedCursor}, which also follows a 409. */
+    private List<JsonNode> readFeed(String querySuffix) {
+        List<JsonNode> entries = new ArrayList<>();
+        for (int pageCount = 0; pageCount < 5; pageCount++) {
+            JsonNode page = client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/feed?after=" + feedCursor + querySuffix))
+                    .body();
+            feedCursor = page.required("cursor").asString();
+            page.path("entries").forEach(entries::add);
+        }
+        return entries;
     }
 
     private List<String> listHubFeedIds() {
