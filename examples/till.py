@@ -99,21 +99,14 @@ class Till:
         )
 
     def submit_write(self, path: str, fields: Json) -> Response:
-        """Continues after the store's last sequence if the journal was lost, or is an old copy."""
         # The name is saved, since it may differ at the next start. The unique reference makes a reused sequence a
         # conflict, where an equal basket would get the earlier sale's receipt.
         fields = {"till": self._name, "reference": str(uuid.uuid4()), **fields}
-        sequence = self._save_write(None, path, fields)
-        response = self._send_write(sequence, path, fields)
-        if response.status == 410 or response.body.get("code") == "idempotency_conflict":
-            till = self._store.send_request("/v1/tills/" + urllib.parse.quote(self._name, safe=""))
-            sequence = max(sequence, till.body.get("last_sequence") or 0) + SKIPPED_SEQUENCE_COUNT
-            response = self._send_write(self._save_write(sequence, path, fields), path, fields)
-        return response
+        return self._send_write(self._save_write(None, path, fields), path, fields, is_new=True)
 
     def resend_pending_writes(self) -> list[Response]:
         rows = self._journal.execute("SELECT sequence, path, fields FROM pending ORDER BY sequence").fetchall()
-        return [self._send_write(sequence, path, json.loads(fields)) for sequence, path, fields in rows]
+        return [self._send_write(sequence, path, json.loads(fields), is_new=False) for sequence, path, fields in rows]
 
     def _save_write(self, sequence: int | None, path: str, fields: Json) -> int:
         """Returns the write's sequence, which is the next one if `sequence` is None."""
@@ -121,8 +114,20 @@ class Till:
         assert cursor.lastrowid is not None
         return cursor.lastrowid
 
-    def _send_write(self, sequence: int, path: str, fields: Json) -> Response:
-        response = self._store.send_request(path, {"till": self._name, "sequence": sequence, **fields})
+    def _send_write(self, sequence: int, path: str, fields: Json, is_new: bool) -> Response:
+        """Continues after the store's last sequence if the journal was lost, or is an old copy."""
+        body = {"till": self._name, "sequence": sequence, **fields}
+        response = self._store.send_request(path, body)
+        # The 410 of a write from an earlier run does not show that it was never applied.
+        if response.body.get("code") == "idempotency_conflict" or (is_new and response.status == 410):
+            till = self._store.send_request("/v1/tills/" + urllib.parse.quote(body["till"], safe=""))
+            (last_saved,) = self._journal.execute("SELECT seq FROM sqlite_sequence").fetchone()
+            new_sequence = max(last_saved, till.body.get("last_sequence") or 0) + SKIPPED_SEQUENCE_COUNT
+            with self._journal:
+                self._journal.execute("BEGIN")
+                self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))
+                sequence = self._save_write(new_sequence, path, fields)
+            response = self._store.send_request(path, {**body, "sequence": sequence})
         # A rejected token says nothing about an earlier attempt, so the write stays pending.
         if response.status not in (401, 403):
             self._journal.execute("DELETE FROM pending WHERE sequence = ?", (sequence,))

@@ -9,15 +9,15 @@ shared an id. After a restore, a consumer applied a count twice.
 of the request. The id of a count's adjustment was that of its ledger entry.
 
 **Fix.** A cursor has the time of the latest rebuild that it was checked against. A later rebuild at or below its
-position gives 409 `ledger_restored` with a rewound cursor. Operation ids cover the omitted fields. From format version
+position gives 409 `ledger_restored` with a rewound cursor. From format version
 3, a count's adjustment has an id that derives from the count. Choosing generations by the clock was rejected: only
 about 9,000 fit below 2^53.
 
 Still open: a `found_cancelled` adjustment gets a new id after a restore, and a count whose effect differs in the
 restored ledger keeps its id.
 
-**Cost.** Once a followed store has been rebuilt, each page reads the rebuilds of shard 1. An operation that sets one of
-the added fields has another id than in 0.2.0.
+**Cost.** Once a followed store has been rebuilt, each page reads the rebuilds of shard 1. The change of operation ids was
+undone: see [N34](bug-n34-feed-ids-changed.md).
 
-**Test.** `CompleteReadTest`: `consumerRereadsPositionsThatARebuildAfterARestoreHasReused`,
-`salesThatDifferOnlyInTheBusinessDateHaveDifferentIds` and `aCountsAdjustmentKeepsItsIdAfterARestore`.
+**Test.** `CompleteReadTest`: `consumerRereadsPositionsThatARebuildAfterARestoreHasReused` and
+ `aCountsAdjustmentKeepsItsIdAfterARestore`.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -152,9 +153,7 @@ record CsvHeader(
     private void checkQuotedLineBreaks(CsvRecord record) {
         for (int index = 0; index < record.getFieldCount(); index++) {
             String value = record.getField(index);
-            if ((value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0)
-                    && value.indexOf(separator) >= 0
-                    && countRowLikeLines(record) > 1) {
+            if (hasLineBreak(value) && value.indexOf(separator) >= 0 && countRowLikeLines(record) > 1) {
                 throw new InvalidRowException(
                         record.getStartingLineNumber(),
                         String.valueOf(index + 1),
@@ -169,13 +168,20 @@ record CsvHeader(
         String delimiter = String.valueOf(separator);
         long headerCount = record.getStartingLineNumber() == lineNumber ? 1 : 0;
         return headerCount
-                + String.join(delimiter, record.getFields())
+                + record.getFields().stream()
+                        // A separator in a value of one line was quoted, and must not shift the columns.
+                        .map(value -> hasLineBreak(value) ? value : value.replace(separator, ' '))
+                        .collect(Collectors.joining(delimiter))
                         .lines()
                         .map(line -> List.of(line.split(Pattern.quote(delimiter), -1)))
                         .filter(fields -> hasRowValues(fields)
                                 || (fields.size() == fieldNames.size()
                                         && fields.stream().anyMatch(NUMERIC_FIELD.asMatchPredicate())))
                         .count();
+    }
+
+    private static boolean hasLineBreak(String value) {
+        return value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0;
     }
 
     private boolean hasRowValues(List<String> fields) {

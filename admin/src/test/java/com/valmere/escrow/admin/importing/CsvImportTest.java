@@ -120,7 +120,8 @@ class CsvImportTest {
                 HEADER + "Q1,\"Family pizza,each,5\nQ2,Cola,each,60\nQ3,Pizza 12\",each,700\n",
                 HEADER + "Q1,\"Family pizza,each,5\rQ3,Pizza 12\",each,700\r",
                 HEADER + "Q1,\"Family pizza,each,5\nQ2,\"Cola\",each,60\n",
-                "sku,name,unit,stock,note\nQ1,Pizza,each,5,\"\nQ2,Cola,each,60,\"\n"
+                "sku,name,unit,stock,note\nQ1,Pizza,each,5,\"\nQ2,Cola,each,60,\"\n",
+                "sku,name,unit,stock,note\nQ1,\"Pizza, large\",each,5,\"\nQ2,Cola,each,60,\"\n"
             })
     void rejectsStrayQuotationMarksThatEncloseRows(String content) {
         assertThatThrownBy(() -> readRows(Subject.PRODUCTS, content))

@@ -9,7 +9,6 @@ import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.http.ApiValues;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedQuery;
-import com.valmere.escrow.protocol.DeliveryReason;
 import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
@@ -23,7 +22,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -182,74 +180,8 @@ public final class FeedReader {
             case Operation.SupplierCharge charge ->
                 hash.addText(charge.supplier()).addLong(charge.amount());
         };
-        addOptionalFields(fullHash, request, recorded.voidedSale());
         return "store-" + store + "-" + Long.toHexString(fullHash.getValue()) + "-"
                 + request.identity().sequence();
-    }
-
-    /** Adds a field only if it differs from its default, so that other operations keep the ids of earlier releases. */
-    private static void addOptionalFields(Fingerprint hash, TillRequest request, Operation.@Nullable Sale voidedSale) {
-        addField(hash, "business_date", request.businessDate());
-        switch (request.operation()) {
-            case Operation.Sale sale -> {
-                addGiftCard(hash, sale.giftCard());
-                addField(hash, "goods_in_hand", sale.hasGoodsInHand() ? true : null);
-            }
-            case Operation.VoidSale _ -> {
-                if (voidedSale != null) {
-                    addGiftCard(hash, voidedSale.giftCard());
-                    if (voidedSale.accountKey() != Operation.NO_ACCOUNT) {
-                        hash.addLong(voidedSale.accountKey())
-                                .addLong(voidedSale.earnPoints())
-                                .addLong(voidedSale.redeemPoints());
-                    }
-                }
-            }
-            case Operation.Return saleReturn -> {
-                addGiftCard(hash, saleReturn.giftCard());
-                addField(hash, "restock", saleReturn.restock() ? null : false);
-                if (saleReturn.original() != null) {
-                    addOriginal(
-                            hash.addLong(saleReturn.original().store()),
-                            saleReturn.original().identity());
-                }
-            }
-            case Operation.Delivery delivery -> {
-                addField(
-                        hash,
-                        "reason",
-                        delivery.reason() == DeliveryReason.DELIVERY
-                                ? null
-                                : delivery.reason().name());
-                delivery.pendingLines()
-                        .forEach(line -> hash.addText(line.sku())
-                                .addLong(line.quantity())
-                                .addLong(line.unitPrice()));
-                addOriginal(hash, delivery.original());
-            }
-            case Operation.WriteOff writeOff -> addField(hash, "transfer", writeOff.isTransfer() ? true : null);
-            case Operation.GiftCardIssue issue -> addGiftCard(hash, issue.giftCard());
-            case Operation.Count _, Operation.AccountSignup _, Operation.SupplierCharge _ -> {}
-        }
-    }
-
-    private static void addField(Fingerprint hash, String name, @Nullable Object value) {
-        if (value != null) {
-            hash.addText(name).addText(value.toString());
-        }
-    }
-
-    /** Omits the card's key, because the hash can be inverted. */
-    private static void addGiftCard(Fingerprint hash, Operation.@Nullable GiftCardAmount giftCard) {
-        if (giftCard != null) {
-            hash.addText(giftCard.codeSuffix()).addLong(giftCard.amount());
-        }
-    }
-
-    private static void addOriginal(Fingerprint hash, @Nullable Identity original) {
-        if (original != null) {
-            hash.addText(original.till()).addLong(original.sequence());
-        }
     }
 
     private static void writeEntry(JsonGenerator json, OperationWriter writer, Entry entry) {

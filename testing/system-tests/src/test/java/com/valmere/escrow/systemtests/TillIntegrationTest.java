@@ -220,18 +220,18 @@ class TillIntegrationTest {
         Files.delete(journal);
         runExample(sku + "=1").requireSuccess();
         runExample(sku + "=1").requireSuccess();
+        Files.delete(journal);
+        saveUnansweredSale(sku);
+        runExample().requireSuccess();
 
         chain.waitUntilMerged(STORE);
-        assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(5);
+        assertThat(chain.getHubs().getItem(sku).sold()).isEqualTo(6);
     }
 
     @Test
     void pythonExampleResendsAWriteUnderItsOriginalTillName() {
         String sku = chain.createItem(1_000);
-        try (PortReservation closedPort = PortReservation.reservePorts(1)) {
-            runExample("--nodes", "http://127.0.0.1:" + closedPort.getBasePort(), "--timeout-s", "0", sku + "=1")
-                    .requireFailure(1);
-        }
+        saveUnansweredSale(sku);
 
         assertThat(runExample("--till", till + "-next-day").requireSuccess()).startsWith("recovered: sale 1 accepted");
 
@@ -266,6 +266,13 @@ class TillIntegrationTest {
         Result result = client.submit(new Identity(till, ++lastSequence), operation);
         assertThat(result).as("the result of %s", operation).isInstanceOf(Result.Accepted.class);
         return (Result.Accepted) result;
+    }
+
+    private void saveUnansweredSale(String sku) {
+        try (PortReservation closedPort = PortReservation.reservePorts(1)) {
+            runExample("--nodes", "http://127.0.0.1:" + closedPort.getBasePort(), "--timeout-s", "0", sku + "=1")
+                    .requireFailure(1);
+        }
     }
 
     private CommandResult runExample(String... arguments) {

@@ -1,0 +1,15 @@
+# N34: the upgrade changed operations' feed ids
+
+**Found by** an independent tester of the fixes, a model. I3's fix caused it.
+
+**How it showed.** A consumer that had read 5 sales on 0.2.0 booked them again when they were salvaged after the upgrade. Any
+reread from an older cursor would do the same.
+
+**Cause.** I3 added `business_date` and other fields to the id's hash, for all history.
+
+**Fix.** That part of I3 was undone. The history does not record an operation's format version, so the new fields cannot be limited
+to new operations without a new block format. The old bug is the lesser one: it needs a rolled-back store whose till reuses a
+sequence for an equal basket.
+
+**Test.** `CompleteReadTest.salesThatDifferOnlyInTheBusinessDateHaveDifferentIds` is expected to fail again, so it also fails the
+build if the ids change in that way.
