@@ -116,7 +116,7 @@ class Till:
 
     def _send_write(self, sequence: int, path: str, fields: Json, is_new: bool) -> Response:
         """Continues after the store's last sequence if the journal was lost, or is an old copy."""
-        body = {"till": self._name, "sequence": sequence, **fields}
+        body: Json = {"till": self._name, "sequence": sequence, **fields}
         response = self._store.send_request(path, body)
         # The 410 of a write from an earlier run does not show that it was never applied.
         if response.body.get("code") == "idempotency_conflict" or (is_new and response.status == 410):
