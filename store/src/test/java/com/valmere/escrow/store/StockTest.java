@@ -117,6 +117,17 @@ class StockTest {
     }
 
     @Test
+    void correctingAnExcessiveCountInAPartitionKeepsTheCountedUnitsInTheSlice() {
+        postMilk("deliveries", 50);
+        store.partitionStore();
+
+        postMilk("counts", 500);
+        postMilk("counts", 50);
+
+        assertItem(50, 50, 50L);
+    }
+
+    @Test
     void aLaterCountSupersedesACorrection() {
         long position = postMilk("counts", 7).body().required("position").asLong();
 

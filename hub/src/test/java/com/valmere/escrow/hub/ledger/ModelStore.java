@@ -108,7 +108,7 @@ final class ModelStore {
     }
 
     void count(long key, long stock, long recordedAtMs) {
-        long released = Math.clamp(getStock(key) - stock, 0, getSlice(key));
+        long released = Math.max(0, Math.min(getStock(key), getSlice(key)) - stock);
         long standbyChange = lowerSlice(key, released);
         stockRecords.put(key, stock);
         events.add((sums, _) -> {

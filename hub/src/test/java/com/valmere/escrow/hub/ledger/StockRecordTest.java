@@ -250,6 +250,125 @@ class StockRecordTest {
     }
 
     @Test
+    void aCorrectionRemovesWhatAnotherStoresCountAddedForLackOfUnlocatedStock() throws IOException {
+        long key = chain.importItem(100);
+        chain.runUntilConverged();
+        countAtTime(first, key, 100, 1);
+        countAtTime(second, key, 90, 2);
+        countAtTime(first, key, 50, 3);
+        assertItem(key, 140, 0);
+        Ledger restored = chain.restoreCopy();
+        chain.followers.add(restored);
+
+        countAtTime(first, key, 10, 4);
+        assertItem(key, 100, 0);
+        countAtTime(second, key, 80, 5);
+
+        assertItem(key, 100, 10);
+        assertThat(ModelChain.serialize(restored.captureSnapshot()))
+                .isEqualTo(ModelChain.serialize(chain.ledger.captureSnapshot()));
+    }
+
+    @Test
+    void aCorrectionRestoresWhatAnotherStoresCountDeductedTwice() {
+        long key = chain.addDeliveredItem(20, 20);
+        chain.adjustStock(key, -5, "broken");
+        chain.runUntilConverged();
+        countAtTime(first, key, 2, 1);
+        countAtTime(second, key, 15, 2);
+
+        countAtTime(first, key, 20, 3);
+
+        assertItem(key, 35, 0);
+    }
+
+    @Test
+    void aCorrectionKeepsWhatAnEarlierCountOfAnotherStoreAdded() {
+        long key = chain.importItem(0);
+        chain.runUntilConverged();
+        countAtTime(second, key, 90, 1);
+        chain.adjustStock(key, 100, "purchase");
+        countAtTime(first, key, 100, 2);
+
+        countAtTime(first, key, 10, 3);
+
+        assertItem(key, 190, 90);
+    }
+
+    @Test
+    void aCountCorrectsAnImportRow() {
+        long key = chain.importItem(5_000);
+        chain.importStock(1, key, 12_000);
+        chain.runUntilConverged();
+
+        countAtTime(first, key, 12, 60_000);
+
+        assertItem(key, 5_000, 4_988);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void aCorrectedCountDoesNotAllowFindsOfALaunch(long mistypedStock) {
+        long key = chain.addEvenlySplitItem(30);
+        count(first, key, 10);
+
+        countAtTime(first, key, mistypedStock, 1);
+        countAtTime(first, key, 10, 2);
+
+        assertItem(key, 30, 20);
+        assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
+    }
+
+    @Test
+    void aDeliveryAllowsFindsEvenIfAnEarlierCountIsCorrected() {
+        long key = chain.addEvenlySplitItem(30);
+        countAtTime(first, key, 100, 1);
+        second.credit(key, 5, true);
+        chain.runUntilConverged();
+
+        countAtTime(first, key, 10, 2);
+
+        assertThat(second.sellFound(key, 1)).isTrue();
+    }
+
+    @Test
+    void anImportRowThatOnlyLocatesUnitsDoesNotAllowFindsOfALaunch() {
+        long key = chain.addEvenlySplitItem(30);
+
+        chain.importStock(1, key, 10);
+        chain.runUntilConverged();
+
+        assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countingEmptyShelvesDoesNotRepayDebt(boolean isImport) {
+        long key = chain.addEvenlySplitItem(12);
+        chain.cutStore(first);
+        assertThat(first.spend(key, 4)).isTrue();
+        assertThat(chain.sellUnits(second, key, 10)).isTrue();
+        chain.healStore(first);
+        assertItem(key, -2, 12);
+
+        for (ModelStore store : List.of(first, second)) {
+            if (isImport) {
+                chain.importStock(store.number, key, 0);
+            } else {
+                count(store, key, 0);
+            }
+        }
+        chain.runUntilConverged();
+        assertItem(key, -2, -2);
+        second.credit(key, 10, true);
+        chain.runUntilConverged();
+        assertItem(key, 8, -2);
+        count(second, key, 8);
+
+        assertItem(key, 8, 0);
+    }
+
+    @Test
     void aLowerCountOnTheNextDayIsALoss() {
         long key = chain.importItem(100);
         chain.runUntilConverged();
@@ -368,6 +487,11 @@ class StockRecordTest {
 
     private void count(ModelStore store, long key, long stock) {
         store.count(key, stock);
+        chain.runUntilConverged();
+    }
+
+    private void countAtTime(ModelStore store, long key, long stock, long recordedAtMs) {
+        store.count(key, stock, recordedAtMs);
         chain.runUntilConverged();
     }
 

@@ -166,6 +166,24 @@ public final class Adjustments {
         watchedKeys.markForReview(item);
     }
 
+    /**
+     * Applies the waiting decreases of the store's counts if its later operations have left too little for them, because
+     * stopping at zero would hide an overrun. Returns their total, which the caller must claim.
+     */
+    long applyUncoveredCountDecreases(Item item, Session session) {
+        ArrayDeque<Adjustment> removals = waitingRemovals.get(item.getKey());
+        if (removals == null || getSettledBalance(item, session) >= 0) {
+            return 0;
+        }
+        Predicate<Adjustment> isStoreCount =
+                removal -> removal.getStore() == session.getStore() && !isFindCancellation(removal);
+        long total = sumWaitingRemovals(item, isStoreCount);
+        removals.stream().filter(isStoreCount).forEach(removal -> applyAdjustment(item, removal));
+        removals.removeIf(isStoreCount);
+        watchedKeys.markForReview(item);
+        return total;
+    }
+
     /** Returns the store's found units that have yet to be cancelled. */
     long getPendingCancellation(Item item, Session session) {
         return Quantities.add(

@@ -60,6 +60,7 @@ public record Counts(
         long stockWithoutCounts = item.addStock(session, sum.stockChange);
         if (sum.isDelivered) {
             markStockedByStore(item);
+            recentCounts.confirmStocking(item);
         }
         long oldUnlocated = sum.isCounted ? adjustments.getSettledUnlocated(item) : 0;
         long released = sum.released;
@@ -80,6 +81,11 @@ public record Counts(
             }
             adjustments.applyCount(
                     item, session, balanceChange + debit, computeCountId(observation, debit > 0 ? 1 : 0));
+        }
+        long uncoveredDecrease = isBacklog ? adjustments.applyUncoveredCountDecreases(item, session) : 0;
+        if (uncoveredDecrease > 0) {
+            debits.add(item.getKey());
+            debits.add(uncoveredDecrease);
         }
         adjustments.listNegativeRecordsIfLocated(item, oldUnlocated);
         long stock = item.getStock(session);
@@ -124,7 +130,7 @@ public record Counts(
     private long applyCountToRecord(Item item, Session session, StockObservation count, long laterChange) {
         long cancellation = adjustments.getPendingCancellation(item, session);
         long record = Quantities.add(item.getStock(session) - laterChange, -cancellation);
-        long onHand = Math.max(0, adjustments.getSettledBalance(item, session) - laterChange);
+        long balance = adjustments.getSettledBalance(item, session) - laterChange;
         RecentCount corrected = recentCounts.takeCorrectedCount(item, session, record, count.getRecordedAtMs());
         long recordChange = Quantities.add(count.getQuantity(), -record);
         boolean isReplay = count.getReplayedSinceMs() != 0;
@@ -137,25 +143,34 @@ public record Counts(
         long undone = clampTowardZero(-recordChange, corrected.getRecordChange());
         long undoneInBalance = clampTowardZero(undone, corrected.getBalanceChange());
         long unlocated = Quantities.add(adjustments.getSettledUnlocated(item), undone - undoneInBalance);
-        long balanceChange = Math.max(getBalanceChange(recordChange + undone, unlocated) - undoneInBalance, -onHand);
-        RecentCount effect = RecentCount.newBuilder()
-                .setStore(session.getStore())
-                .setItemIndex(item.getIndex())
+        // Other stores' counts may have changed the balance only because the corrected count had used that stock.
+        long revised = isReplay
+                ? 0
+                : recentCounts.reviseLaterCounts(item, session, clampTowardZero(unlocated, undone - undoneInBalance));
+        long newChange = getBalanceChange(recordChange + undone, unlocated - revised, record, balance);
+        long balanceChange = Math.max(newChange - undoneInBalance - revised, -Math.max(0, balance));
+        RecentCount effect = createCount(item, session, count.getQuantity(), recordChange, balanceChange)
                 .setRecordedAtMs(count.getRecordedAtMs())
-                .setStock(count.getQuantity())
-                .setRecordChange(recordChange)
-                .setBalanceChange(balanceChange)
                 .setIsReplay(isReplay)
                 .build();
         effects.addEffect(effect);
+        long netBalanceChange = Quantities.add(corrected.getBalanceChange(), balanceChange + revised);
+        // Locating units, counting an empty shelf, or undoing a loss does not stock a flash sale's item.
+        boolean stocksItem = balanceChange > 0 && netBalanceChange > 0 && count.getQuantity() > 0;
         if (!isReplay) {
             recentCounts.addCount(effect.toBuilder()
                     .setRecordChange(Quantities.add(corrected.getRecordChange(), recordChange))
-                    .setBalanceChange(Quantities.add(corrected.getBalanceChange(), balanceChange))
+                    .setBalanceChange(netBalanceChange)
+                    .setIsCorrection(corrected.getRecordChange() != 0)
+                    .setEndsLaunch(stocksItem && item.isLaunch())
                     .build());
+        } else if (stocksItem) {
+            recentCounts.confirmStocking(item);
         }
-        // Locating units, or counting an empty shelf, does not stock a flash sale's item.
-        beginCount(item, session, balanceChange > 0 && count.getQuantity() > 0, 0);
+        beginCount(item, session, stocksItem, 0);
+        if (undone > 0 && !isReplay && recentCounts.isStockingUndone(item)) {
+            foundLimits.publishAfter(item, () -> item.setFlag(Escrow.Flag.STOCKED_BY_STORE, false));
+        }
         item.addStock(session, recordChange - cancellation);
         return Quantities.add(balanceChange, -cancellation);
     }
@@ -241,10 +256,21 @@ public record Counts(
      * permanently.
      */
     private long importRow(Item item, Session session, long quantity) {
-        long change = quantity - item.getStock(session);
-        beginCount(item, session, change > 0 && (quantity > 0 || !settings.isAtLeast(FormatVersion.V3)), 0);
+        long record = item.getStock(session);
+        long change = quantity - record;
         long oldUnlocated = adjustments.getSettledUnlocated(item);
         long balanceChange = getBalanceChange(change, oldUnlocated);
+        boolean stocksItem = change > 0;
+        if (settings.isAtLeast(FormatVersion.V3)) {
+            long balance = adjustments.getSettledBalance(item, session);
+            balanceChange = getBalanceChange(change, oldUnlocated, record, balance);
+            stocksItem = balanceChange > 0 && quantity > 0;
+            long appliedChange = Math.max(balanceChange, -Math.max(0, balance));
+            recentCounts.addCount(createCount(item, session, quantity, change, appliedChange)
+                    .setRecordedAtMs(clock.getWallTimeMs())
+                    .build());
+        }
+        beginCount(item, session, stocksItem, 0);
         stockRecords.correctRecord(item, session, change);
         long newStock = Math.max(0, balanceChange);
         item.addImported(newStock);
@@ -277,8 +303,28 @@ public record Counts(
         return change - clampTowardZero(unlocated, change);
     }
 
+    /**
+     * Also leaves out what would repay the debt of a negative {@code balance} only by raising a negative {@code record} to
+     * 0. An empty shelf shows no new goods, so those units become negative unlocated stock.
+     */
+    private static long getBalanceChange(long change, long unlocated, long record, long balance) {
+        long gainUpToZero = getBalanceChange(Math.clamp(-record, 0, Math.max(0, change)), unlocated);
+        long debtInRecords = Math.min(0, unlocated) - balance;
+        return getBalanceChange(change, unlocated) - Math.clamp(debtInRecords, 0, gainUpToZero);
+    }
+
+    private static RecentCount.Builder createCount(
+            Item item, Session session, long stock, long recordChange, long balanceChange) {
+        return RecentCount.newBuilder()
+                .setStore(session.getStore())
+                .setItemIndex(item.getIndex())
+                .setStock(stock)
+                .setRecordChange(recordChange)
+                .setBalanceChange(balanceChange);
+    }
+
     /** Clamps {@code value} to the range between 0 and {@code bound}, which may be negative. */
-    private static long clampTowardZero(long value, long bound) {
+    static long clampTowardZero(long value, long bound) {
         return Math.clamp(value, Math.min(0, bound), Math.max(0, bound));
     }
 

@@ -26,14 +26,20 @@ final class StockRecordModel {
     /** By store: the found units that neither a cancellation nor a count has dealt with. */
     private final Map<Integer, Long> cancellableFinds = new HashMap<>();
 
-    /** By store: the quantity of its last count, unless that was an import row. */
+    /** By store: the quantity of its last count or import row. */
     private final Map<Integer, Long> lastCounts = new HashMap<>();
 
     /** The cancellable finds before the current command's counts, whose adjustments may include their cancellation. */
     private long countedFinds;
 
-    /** The part of {@link #countDifferences} that may undo a previous count, whatever is unlocated now. */
-    private long maxCorrection;
+    /** The increases among {@link #countDifferences} that may undo a previous count, whatever is unlocated now. */
+    private long maxUpwardCorrection;
+
+    private long maxDownwardCorrection;
+
+    /** The part of the increases that only raises negative records to 0, and so repays no debt. */
+    private long maxIncreaseUpToZero;
+
     /** The highest net change by the operations that follow one of the current command's counts. */
     private long maxLaterChange;
 
@@ -49,25 +55,31 @@ final class StockRecordModel {
     void checkStep(LedgerStep previous, LedgerStep step, List<TillOperation> mergedOperations) {
         countDifferences.clear();
         countedFinds = 0;
-        maxCorrection = 0;
+        maxUpwardCorrection = 0;
+        maxDownwardCorrection = 0;
+        maxIncreaseUpToZero = 0;
         mergedOperations.forEach(this::applyOperation);
         maxLaterChange = 0;
         long laterChange = 0;
+        long maxDebit =
+                cancellableFinds.values().stream().mapToLong(Long::longValue).sum() + countedFinds;
         for (TillOperation operation : mergedOperations.reversed()) {
             if (operation.findCount(item).isPresent()) {
                 maxLaterChange = Math.max(maxLaterChange, laterChange);
             }
-            laterChange += operation.getChanges().stream()
+            long balanceChange = operation.getChanges().stream()
                     .filter(change -> change.key().equals(item))
                     .mapToLong(change -> change.quantity())
                     .sum();
+            laterChange += balanceChange;
+            maxDebit += Math.max(0, -balanceChange);
         }
         for (StockRow row : step.stockRows()) {
             if (row.sku().equals(item.name()) && isImportable(row, previous)) {
                 applyCount(row.store(), row.stock());
             }
         }
-        checkCounts(previous, step);
+        checkCounts(previous, step, maxDebit);
         step.listCancelledFinds(item).forEach(this::applyCancellation);
         for (int store = 1; store <= step.sessions().size(); store++) {
             P1.check(
@@ -102,9 +114,10 @@ final class StockRecordModel {
     private void applyStoreCount(int store, long stock) {
         long record = stockByStore.getOrDefault(store, 0L);
         long finds = cancellableFinds.getOrDefault(store, 0L);
-        Long lastCount = lastCounts.put(store, stock);
+        Long lastCount = lastCounts.get(store);
         if (lastCount != null && record - finds <= lastCount && lastCount <= record) {
-            maxCorrection += Math.abs(stock - lastCount);
+            maxUpwardCorrection += Math.max(0, stock - lastCount);
+            maxDownwardCorrection += Math.max(0, lastCount - stock);
         }
         countedFinds += finds;
         applyCount(store, stock);
@@ -112,13 +125,16 @@ final class StockRecordModel {
 
     private void applyCount(int store, long stock) {
         countDifferences.add(stock - stockByStore.getOrDefault(store, 0L));
+        maxIncreaseUpToZero +=
+                Math.max(0, cancellableFinds.getOrDefault(store, 0L) - stockByStore.getOrDefault(store, 0L));
         stockByStore.put(store, stock);
+        lastCounts.put(store, stock);
         countedStores.add(store);
         cancellableFinds.remove(store);
     }
 
     /** A count first moves unlocated units. {@code ReportSplitTest} checks the order of several counts; here they have bounds. */
-    private void checkCounts(LedgerStep previousStep, LedgerStep step) {
+    private void checkCounts(LedgerStep previousStep, LedgerStep step, long maxDebit) {
         KeyState previous = previousStep.getState(item);
         long gain = step.stockRows().isEmpty() ? 0 : step.getState(item).imported() - previous.imported();
         long removed = 0;
@@ -132,16 +148,20 @@ final class StockRecordModel {
         long decrease = countDifferences.stream()
                 .mapToLong(difference -> Math.max(0, -difference))
                 .sum();
+        long maxDebt = Math.max(0, maxPendingLoss + maxDebit + decrease - previous.balance());
+        long maxRetainedDebt = Math.min(maxDebt, maxIncreaseUpToZero);
         long minUnlocated = previous.unlocated() - maxPendingLoss;
         long maxUnlocated = previous.unlocated() - minPendingLoss;
-        minPendingLoss =
-                Math.max(0, minPendingLoss + getExcess(decrease - increase, -minUnlocated) - maxCorrection - removed);
-        maxPendingLoss += getExcess(decrease, -maxUnlocated) + countedFinds + maxCorrection - removed;
+        minPendingLoss = Math.max(
+                0, minPendingLoss + getExcess(decrease - increase, -minUnlocated) - maxDownwardCorrection - removed);
+        maxPendingLoss += getExcess(decrease, -maxUnlocated) + countedFinds + maxDownwardCorrection - removed;
         P1.check(
-                getExcess(increase - decrease, maxUnlocated) - maxCorrection <= gain
-                        && gain <= getExcess(increase, minUnlocated) + maxCorrection
+                getExcess(increase - decrease, maxUnlocated) - maxUpwardCorrection - maxRetainedDebt <= gain
+                        && gain <= getExcess(increase, minUnlocated) + maxUpwardCorrection
                         && maxPendingLoss >= 0
-                        && (removed == 0 || step.getState(item).balance() >= 0 || hasNewEpoch(previousStep, step)),
+                        && (removed == 0
+                                || step.getState(item).balance() >= 0
+                                || hasBacklogRemoval(previousStep, step)),
                 "counts changed the records of %s by %s at index %d, and %s became %s",
                 item,
                 countDifferences,
@@ -159,8 +179,10 @@ final class StockRecordModel {
     }
 
     /** Only a backlog's count may take the balance below zero, which {@link KeyModel} then requires a claim for. */
-    private static boolean hasNewEpoch(LedgerStep previous, LedgerStep step) {
-        return step.sessions().stream()
+    private boolean hasBacklogRemoval(LedgerStep previous, LedgerStep step) {
+        return step.listCountAdjustments(item).stream()
+                .filter(adjustment -> adjustment.getQuantity() < 0)
+                .map(adjustment -> step.getSession(adjustment.getStore()))
                 .anyMatch(session -> session.getEpoch()
                         != previous.getSession(session.getStore()).getEpoch());
     }
