@@ -35,7 +35,6 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void countOfZeroKeepsTheDebtOfABackorder() {
         createHeaters();
         oversellHeaters();
