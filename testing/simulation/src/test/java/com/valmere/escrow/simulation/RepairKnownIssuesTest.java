@@ -77,4 +77,27 @@ class RepairKnownIssuesTest extends SalvageFixture {
                 .filteredOn(entry -> entry.get("kind").asString().equals("duplicate_signup"))
                 .hasSameSizeAs(listArchivedSequences());
     }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lossThatASalvagedCountReflectsIsDeductedOnce() throws IOException {
+        callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
+        simulator.runFor(UPLOAD_TIME_MS);
+        SimulatedNetwork.Cut cut = cutStore();
+        simulator.runFor(SETTLE_TIME_MS);
+        sellItems(1, 30);
+        Map<String, ?> count = Map.of("lines", List.of(Map.of("sku", "apple", "quantity", 70)));
+        postOperation(1, "/v1/counts", count);
+        List<StoppedLog> logs = copyLogs();
+        STORE_NODES.forEach(this::destroyNode);
+        cut.heal();
+        rebuildStore(List.of());
+        postOperation(1, "/v1/counts", count);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        salvage.restartStores(List.of(1), logs);
+
+        assertThat(callHub("GET", "/v1/items/apple", null).get("on_hand").asLong())
+                .isEqualTo(8_970);
+    }
 }
