@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PUT whose outcome the client never learned must not overwrite the client's next PUT. */
 class LateWriteTest {
@@ -74,6 +75,22 @@ class LateWriteTest {
         hubs.send(leader, "PUT", ITEM, "{'blocked':true}");
         simulator.getHost(remoteNode).resume();
         simulator.runFor(DELAY_MS);
+
+        assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void unblockThatAProxyDeliversLateLosesToALaterBlock() {
+        hubs.importProduct("milk", 10);
+        simulator.getHost(remoteNode).pause();
+        // A proxy keeps its upstream connection open after the client's timeout, so the request is not cancelled.
+        CompletableFuture<HttpResponse> unblock = hubs.sendAsync(remoteNode, "PUT", ITEM, "{'blocked':false}");
+        simulator.runFor(100);
+
+        hubs.send(leader, "PUT", ITEM, "{'blocked':true}");
+        simulator.getHost(remoteNode).resume();
+        simulator.await(unblock);
 
         assertThat(hubs.get(ITEM).getText("blocked")).isEqualTo("true");
     }

@@ -9,7 +9,9 @@ import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.SessionMode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overruns, compensations, debt and negative adjustments. */
 class SettlementTest {
@@ -53,6 +55,34 @@ class SettlementTest {
         assertThat(chain.getCompensations())
                 .extracting(Compensation::getStore, Compensation::getQuantity)
                 .containsExactly(tuple(3, 5L));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aStoreThatVoidedItsRoamingRedemptionIsNotCompensatedForAnotherStoresOverrun() {
+        long account = Keys.ofAccount("42");
+        chain.importAccount(account, 500, 1);
+        chain.runUntilConverged();
+        chain.cutStore(second);
+        chain.cutStore(third);
+        // The claims stay open until the home store answers the recall of its exclusive points.
+        chain.borrowWithoutSale(first, account, 500);
+        chain.exchangeMessages(first);
+        third.overdraw(account, 100);
+        second.overdraw(account, 100);
+        second.credit(account, 100, false);
+        assertThat(first.spend(account, 500)).isTrue();
+        first.overdraw(account, 100);
+        for (ModelStore store : List.of(third, second, first)) {
+            store.beginRecovery();
+            chain.mergeReport(store.createReport(Integer.MAX_VALUE));
+        }
+
+        chain.stores.forEach(chain::healStore);
+
+        assertThat(chain.getCompensations())
+                .extracting(Compensation::getStore, Compensation::getQuantity)
+                .containsExactlyInAnyOrder(tuple(1, 100L), tuple(3, 100L));
     }
 
     @Test
