@@ -1,5 +1,6 @@
 package com.valmere.escrow.simulation.archive;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.Channel;
@@ -243,6 +244,25 @@ class ArchiveReplicationTest {
 
         cluster.simulator.runUntil(() -> cluster.getArchivedPosition(3, 1) == 80_000, 150_000_000 / rateKbit);
 
+        cluster.assertCompleteHistory(3, 1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void fetchesThatResetsLostDoNotDelayTheTransferAfterTheHeal() {
+        getNetwork()
+                .setConditions((sender, recipient) -> sender.replica() != 3 && recipient.replica() == 3
+                        ? LinkConditions.LOCAL.withBytesPerSecond(8_000)
+                        : LinkConditions.LOCAL);
+        cluster.getLog(1).appendEvents(80_000);
+        for (int reset = 0; reset < 200; reset++) {
+            cluster.simulator.runFor(2_000);
+            IntStream.rangeClosed(1, ArchiveCluster.SHARD_COUNT).forEach(shard -> getNetwork().resetConnections(NodeId.ofHub(3, shard)));
+        }
+
+        getNetwork().setConditions(LinkConditions.LOCAL);
+
+        cluster.simulator.runUntil(() -> cluster.getArchivedPosition(3, 1) == 80_000, 15_000);
         cluster.assertCompleteHistory(3, 1);
     }
 
