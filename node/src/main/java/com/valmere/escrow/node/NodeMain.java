@@ -65,6 +65,11 @@ public final class NodeMain {
     static NodeProcess startProcess(NodeConfig config, RaftSettings raftSettings) throws IOException {
         byte[] giftCardSecret = ConfigFiles.readJson(Path.of(config.credentialsFile()), NodeCredentials.class)
                 .giftCardSecret();
+        if (ChainIdFile.isFromOtherChain(Path.of(config.dataDirectory()), giftCardSecret)) {
+            throw new IOException("the data directory " + config.dataDirectory() + " is from another chain: its "
+                    + ChainIdFile.FILE_NAME + " does not match " + config.credentialsFile()
+                    + ". Install the right credentials, or move the directory away and replace the node.");
+        }
         NodeProcess process = new NodeProcess(config, NodeMain::halt);
         if (config.id().role() == NodeId.Role.STORE) {
             ChainIdFile.writeIfAbsent(Path.of(config.dataDirectory()), giftCardSecret);

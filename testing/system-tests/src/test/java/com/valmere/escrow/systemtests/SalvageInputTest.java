@@ -1,9 +1,12 @@
 package com.valmere.escrow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.valmere.escrow.admin.salvage.CatalogRecovery;
 import com.valmere.escrow.node.ChainIdFile;
+import com.valmere.escrow.node.NodeMain;
+import com.valmere.escrow.node.config.NodeConfig;
 import com.valmere.escrow.replication.replica.RaftReplicaFactory;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.systemtests.harness.ChainExtension;
@@ -37,6 +40,26 @@ class SalvageInputTest {
                         ownDirectory,
                         chain.getCluster().getDirectory().readSecrets().giftCardSecret()))
                 .isFalse();
+    }
+
+    @Test
+    void nodeRefusesDirectoryOfAnotherChain(TestChain chain, @TempDir Path directory) throws IOException {
+        NodeConfig config = NodeConfig.read(chain.getCluster().getDirectory().getConfigFile(NodeId.ofStore(1, 1)));
+        ChainIdFile.writeIfAbsent(directory, new byte[32]);
+        NodeConfig replacementConfig = new NodeConfig(
+                config.id(),
+                config.region(),
+                config.peerListenAddress(),
+                config.httpListenAddress(),
+                directory.toString(),
+                config.credentialsFile(),
+                config.peers(),
+                config.settings());
+
+        assertThatIOException()
+                .isThrownBy(() -> NodeMain.startProcess(replacementConfig))
+                .withMessageContaining(directory + " is from another chain");
+        assertThat(directory.toFile().list()).containsExactly(ChainIdFile.FILE_NAME);
     }
 
     @Test
