@@ -93,6 +93,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 requireNoOmissions(diagnoses, lostRetirements);
             } else if (isCatalogOnly()) {
                 printList("Recreated without stock:", recoverCatalog(client, restartedStores));
+                salvage.openStores(restartedStores);
                 getOutput()
                         .println("No operation is merged yet. Repeat the changes at the hubs since the backup, in their"
                                 + " original order, and then run this command without --catalog-only.");

@@ -88,7 +88,7 @@ public final class Salvage {
             return;
         }
         progressListener.accept("Waiting for the stores' history. The tills still sell.");
-        runAll(stores, this::requireOpen);
+        openStores(stores);
         requireLinks(stores);
         runAll(stores, this::waitUntilUploaded);
         // A comparison reads the whole log, so it precedes the pause.
@@ -230,6 +230,11 @@ public final class Salvage {
                     + range.afterPosition() + ", through " + range.lastPosition() + ".");
             incompleteStores.add(store);
         });
+    }
+
+    /** Opens {@code stores} at restored shards that lack them, so that the hubs accept imports of their stock. */
+    public void openStores(Collection<Integer> stores) {
+        runAll(stores, this::requireOpen);
     }
 
     /** Also opens the store at restored shards that lack it. */
