@@ -2,11 +2,13 @@ package com.valmere.escrow.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.CommandResult.Status;
 import com.valmere.escrow.hub.wire.LedgerCommand;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.RetireStore;
+import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.protocol.KeyRangeSums;
 import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
@@ -228,6 +230,25 @@ class SessionTest {
         chain.healStore(store);
 
         assertThat(chain.getItem(key).getCompensated()).isEqualTo(4);
+    }
+
+    @Test
+    void storeThatWasRetiredByForceAfterAFenceAwaitsItsFinalReport() {
+        chain.cutStore(store);
+        chain.apply(LedgerCommand.newBuilder()
+                .setFenceStore(SessionEpoch.newBuilder()
+                        .setStore(1)
+                        .setEpoch(Generations.createNextRestartPoint(0, 0).getEpoch())));
+
+        retireStore(true);
+
+        assertThat(chain.ledger
+                        .query(LedgerQuery.newBuilder()
+                                .setListSessions(ModelChain.FIRST_PAGE)
+                                .build())
+                        .getSessions(0)
+                        .getAwaitsFinalReport())
+                .isTrue();
     }
 
     @Test

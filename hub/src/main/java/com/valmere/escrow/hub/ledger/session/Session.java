@@ -122,9 +122,9 @@ public final class Session implements Holder {
         hasMissedDirective |= !isLive() && !isRetired;
     }
 
-    /** Returns whether the store was retired by force, and has neither reconnected nor been declared lost since. */
+    /** Returns whether the store was retired by force, and has not reconnected since. */
     public boolean awaitsFinalReport() {
-        return isRetired && hasMissedDirective && !Generations.isFencedEpoch(epoch);
+        return isRetired && hasMissedDirective;
     }
 
     public boolean hasAppliedDirectives() {

@@ -1,6 +1,5 @@
 package com.valmere.escrow.simulation.archive;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.runtime.Channel;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveReplicationTest {
     private static final long COMPACTION_WAIT_MS = 130_000;
@@ -257,7 +257,8 @@ class ArchiveReplicationTest {
         cluster.getLog(1).appendEvents(80_000);
         for (int reset = 0; reset < 200; reset++) {
             cluster.simulator.runFor(2_000);
-            IntStream.rangeClosed(1, ArchiveCluster.SHARD_COUNT).forEach(shard -> getNetwork().resetConnections(NodeId.ofHub(3, shard)));
+            IntStream.rangeClosed(1, ArchiveCluster.SHARD_COUNT)
+                    .forEach(shard -> getNetwork().resetConnections(NodeId.ofHub(3, shard)));
         }
 
         getNetwork().setConditions(LinkConditions.LOCAL);
