@@ -185,6 +185,49 @@ class SnapshotTest {
     }
 
     @Test
+    void acceptsDamageThatBothPeersHaveIfTheNodeHasNoCopy() throws IOException {
+        damageBothPeersSnapshots();
+        follower.host.wipeDisk();
+
+        follower.start();
+        follower.stateMachine.verifiesFile = true;
+        group.simulator.runFor(20_000);
+
+        assertThat(follower.isReady()).isTrue();
+        assertThat(follower.stateMachine.readFile()).isEqualTo(leader.stateMachine.readFile());
+    }
+
+    @Test
+    void keepsAnIntactCopyAlthoughBothPeersHaveTheSameDamage() throws IOException {
+        damageBothPeersSnapshots();
+
+        follower.start();
+        follower.stateMachine.verifiesFile = true;
+        group.simulator.runFor(100_000);
+
+        assertThat(transferredBytes).isPositive();
+        assertThat(follower.stateMachine.readFile())
+                .startsWith(JournalStateMachine.createCommand(
+                                leader.stateMachine.ids.getFirst(), TestGroup.COMMAND_SIZE_BYTES)
+                        .toByteArray());
+    }
+
+    @Test
+    void replacesAFileWithAnUnreadableSectorAfterTheSnapshot() throws IOException {
+        while (group.members.stream().anyMatch(member -> member.stateMachine.snapshotCount == 0)) {
+            commitSlowly(1, TestGroup.COMMAND_SIZE_BYTES);
+        }
+        commitSlowly(3, TestGroup.COMMAND_SIZE_BYTES);
+        group.awaitConvergence();
+        follower.getDisk().makeUnreadable(JournalStateMachine.FILE_PATH, follower.stateMachine.readFile().length - 1);
+
+        follower.replica.reportCorruption(new CorruptStateException("the journal is unreadable"));
+        group.simulator.runFor(5_000);
+
+        assertThat(follower.stateMachine.readFile()).isEqualTo(leader.stateMachine.readFile());
+    }
+
+    @Test
     void doesNotCopyAFileThatTheNodeHasInFull() throws IOException {
         commitSlowly(3 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
         follower.host.crash();
@@ -260,6 +303,18 @@ class SnapshotTest {
         follower.getDisk().setFull(false);
         follower.start();
         group.awaitConvergence();
+    }
+
+    /** Stops the follower, whose copy is intact. Its peers then write manifests over one flipped bit. */
+    private void damageBothPeersSnapshots() throws IOException {
+        commitSlowly(3, TestGroup.COMMAND_SIZE_BYTES);
+        for (Member peer : group.getOthers(follower)) {
+            peer.getDisk().flipBit(JournalStateMachine.FILE_PATH, 100);
+        }
+        group.simulator.runFor(1_000);
+        follower.host.crash();
+        group.simulator.runFor(5_000);
+        commitSlowly(4 * SNAPSHOT_INTERVAL, TestGroup.COMMAND_SIZE_BYTES);
     }
 
     /** Makes the follower need a snapshot, and cuts its power. Returns false if it had caught up by then. */

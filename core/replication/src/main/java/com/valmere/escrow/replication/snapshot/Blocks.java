@@ -42,6 +42,39 @@ final class Blocks {
         return hasAllBlocks;
     }
 
+    /** Returns whether every byte of {@code file} from {@code startOffset} on is readable. */
+    static boolean isTailReadable(DiskFile file, long startOffset) throws IOException {
+        long sizeBytes = file.getSize();
+        ByteBuffer block = allocateBuffer(sizeBytes);
+        try {
+            for (int blockIndex = (int) (startOffset / SIZE_BYTES); getOffset(blockIndex) < sizeBytes; blockIndex++) {
+                readBytes(file, sizeBytes, blockIndex, block);
+            }
+            return true;
+        } catch (EOFException | UnreadableDataException _) {
+            return false;
+        }
+    }
+
+    /** Returns whether both files are readable and equal up to the end of the shorter one. */
+    static boolean hasEqualPrefix(DiskFile first, DiskFile second) throws IOException {
+        long sizeBytes = Math.min(first.getSize(), second.getSize());
+        ByteBuffer firstBlock = allocateBuffer(sizeBytes);
+        ByteBuffer secondBlock = allocateBuffer(sizeBytes);
+        try {
+            for (int blockIndex = 0; getOffset(blockIndex) < sizeBytes; blockIndex++) {
+                readBytes(first, sizeBytes, blockIndex, firstBlock);
+                readBytes(second, sizeBytes, blockIndex, secondBlock);
+                if (!firstBlock.equals(secondBlock)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (EOFException | UnreadableDataException _) {
+            return false;
+        }
+    }
+
     static void readBlock(DiskFile file, SnapshotFile description, int blockIndex, ByteBuffer block)
             throws IOException {
         if (!tryReadBlock(file, description, blockIndex, block)) {

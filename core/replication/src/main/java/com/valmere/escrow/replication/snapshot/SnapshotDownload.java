@@ -18,8 +18,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to assemble a peer's snapshot in the download directory. A state file that the node has in full stays where
@@ -36,11 +39,14 @@ final class SnapshotDownload {
         }
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
+
     private final EventLoop loop;
     private final SnapshotSource source;
     private final SnapshotStore store;
     private final StateFileVerifier verifier;
     private final SnapshotManifest manifest;
+    private final Set<String> otherPeerDamage;
     private final Map<String, DiskFile> localFiles = new LinkedHashMap<>();
     private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
     private int startedFileCount;
@@ -48,17 +54,20 @@ final class SnapshotDownload {
     private int runningBlockCount;
     private @Nullable Throwable firstFailure;
 
+    /** @param otherPeerDamage the messages of the {@link DamagedSnapshotException}s that the other peer has caused */
     SnapshotDownload(
             EventLoop loop,
             SnapshotSource source,
             SnapshotStore store,
             StateFileVerifier verifier,
-            SnapshotManifest manifest) {
+            SnapshotManifest manifest,
+            Set<String> otherPeerDamage) {
         this.loop = loop;
         this.source = source;
         this.store = store;
         this.verifier = verifier;
         this.manifest = manifest;
+        this.otherPeerDamage = otherPeerDamage;
     }
 
     CompletableFuture<SnapshotManifest> start() {
@@ -84,7 +93,10 @@ final class SnapshotDownload {
         List<SnapshotFile> incompleteFiles = new ArrayList<>();
         for (SnapshotFile description : manifest.getStateFilesList()) {
             DiskFile localFile = localFiles.get(description.getName());
-            if (localFile != null && Blocks.hasAllBlocks(localFile, description)) {
+            // The replay rewrites the tail at the same offsets, and a write need not repair an unreadable sector.
+            if (localFile != null
+                    && Blocks.hasAllBlocks(localFile, description)
+                    && Blocks.isTailReadable(localFile, description.getSizeBytes())) {
                 localFile.sync();
             } else {
                 incompleteFiles.add(description);
@@ -169,21 +181,37 @@ final class SnapshotDownload {
 
     /** Syncs and closes the files, and verifies them if {@code isComplete}. */
     private OpenSnapshot finishFiles(OpenSnapshot target, boolean isComplete) throws IOException {
-        for (DiskFile localFile : localFiles.values()) {
-            localFile.close();
-        }
         try (target) {
             for (int fileIndex = 0; fileIndex < target.getFileCount(); fileIndex++) {
                 SnapshotFile description = target.getDescription(fileIndex);
                 target.getFile(fileIndex).sync();
                 if (isComplete && fileIndex > 0) {
-                    verifier.verifyFile(
-                            description.getName(), target.getFile(fileIndex), 0, description.getSizeBytes());
+                    verifyFile(description, target.getFile(fileIndex));
                 }
             }
-        } catch (CorruptStateException e) {
-            throw new DamagedSnapshotException(e);
+        } finally {
+            for (DiskFile localFile : localFiles.values()) {
+                localFile.close();
+            }
         }
         return target;
+    }
+
+    /** Accepts damage only if both peers have it, and {@code file} changes no byte of the node's own version. */
+    private void verifyFile(SnapshotFile description, DiskFile file) throws IOException {
+        try {
+            verifier.verifyFile(description.getName(), file, 0, description.getSizeBytes());
+        } catch (CorruptStateException e) {
+            DamagedSnapshotException damage = new DamagedSnapshotException(e);
+            DiskFile localFile = localFiles.get(description.getName());
+            if (!otherPeerDamage.contains(damage.getMessage())
+                    || (localFile != null && !Blocks.hasEqualPrefix(localFile, file))) {
+                throw damage;
+            }
+            LOGGER.error(
+                    "the snapshot of {} is accepted with damage that both peers have: {}",
+                    source.getPeer(),
+                    e.getMessage());
+        }
     }
 }

@@ -14,7 +14,9 @@ import com.valmere.escrow.runtime.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ public final class SnapshotFetcher {
     private final StateFileVerifier verifier;
     private final Map<NodeId, SnapshotSource> sources = new HashMap<>();
     private final Map<NodeId, Long> exclusionEndTimesMs = new HashMap<>();
+    private final Map<NodeId, Set<String>> damageByPeer = new HashMap<>();
 
     public SnapshotFetcher(
             NodeContext context,
@@ -46,12 +49,7 @@ public final class SnapshotFetcher {
 
     /** Returns {@code preferredPeer}, or the other peer if the former has recently sent a damaged snapshot. */
     public NodeId selectPeer(NodeId preferredPeer) {
-        return !isExcluded(preferredPeer)
-                ? preferredPeer
-                : context.id().getGroupMembers().stream()
-                        .filter(member -> !member.equals(context.id()) && !member.equals(preferredPeer))
-                        .findFirst()
-                        .orElseThrow();
+        return isExcluded(preferredPeer) ? getOtherPeer(preferredPeer) : preferredPeer;
     }
 
     /**
@@ -75,8 +73,9 @@ public final class SnapshotFetcher {
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
+                    Set<String> otherPeerDamage = Set.copyOf(damageByPeer.getOrDefault(getOtherPeer(peer), Set.of()));
                     CompletableFuture<SnapshotManifest> download =
-                            new SnapshotDownload(loop, source, store, verifier, manifest).start();
+                            new SnapshotDownload(loop, source, store, verifier, manifest, otherPeerDamage).start();
                     source.keepTransferOpen(download);
                     return download;
                 })
@@ -84,6 +83,7 @@ public final class SnapshotFetcher {
                     Exception damage = Failures.findCause(failure, SnapshotDownload.DamagedSnapshotException.class);
                     if (failure == null) {
                         sources.clear();
+                        damageByPeer.clear();
                     } else if (damage != null) {
                         excludePeer(peer, damage);
                     }
@@ -92,12 +92,20 @@ public final class SnapshotFetcher {
 
     private void excludePeer(NodeId peer, Exception damage) {
         LOGGER.error(
-                "{} rejects the snapshot of {}, whose data directory must be replaced: {}",
+                "{} rejects the snapshot of {}, whose data directory must be replaced only if the other peer's snapshot is intact: {}",
                 context.id(),
                 peer,
                 damage.getMessage());
+        damageByPeer.computeIfAbsent(peer, _ -> new HashSet<>()).add(String.valueOf(damage.getMessage()));
         exclusionEndTimesMs.put(peer, context.loop().getMonotonicTimeMs() + EXCLUSION_TIME_MS);
         IoTask.runOrHalt(context.loop(), store::deleteDownload);
+    }
+
+    private NodeId getOtherPeer(NodeId peer) {
+        return context.id().getGroupMembers().stream()
+                .filter(member -> !member.equals(context.id()) && !member.equals(peer))
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean isExcluded(NodeId peer) {

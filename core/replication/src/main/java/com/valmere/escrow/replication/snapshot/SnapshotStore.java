@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,6 +269,11 @@ public final class SnapshotStore {
             return;
         }
         downloadDirectory.syncDirectory();
+        // A file that is newer than the snapshot was not checked for unreadable sectors.
+        Set<String> names = downloaded.getStateFilesList().stream()
+                .map(SnapshotFile::getName)
+                .collect(Collectors.toSet());
+        Directories.deleteFiles(quarantineDirectory, name -> !names.contains(name));
         // The download omits the intact ones, and replaces the others.
         Directories.moveFiles(quarantineDirectory, stateDirectory);
         for (SnapshotFile file : downloaded.getStateFilesList()) {
