@@ -79,7 +79,6 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void lossThatASalvagedCountReflectsIsDeductedOnce() throws IOException {
         callHub("POST", "/v1/imports/stock", Map.of("rows", List.of(Map.of("store", 1, "sku", "apple", "stock", 100))));
         simulator.runFor(UPLOAD_TIME_MS);
