@@ -17,3 +17,18 @@ some, the command fails after the retirement, and `--lost` books them.
 **Cost.** The operator's machine must reach the store for a plain retirement.
 
 **Tests.** `RetirementCompletionTest` and `LocalOperationsTest.retirementWaitsUntilThePendingDeliveryLinesAreResolved`.
+
+## Forced retirements and lost stores
+
+**Symptom.** `store retire --lost` exited 0 and left lines of unknown items unbooked. The audit passed while a store that was retired
+by force had unreported sales, and so did a resync after a restore had lost that store's late report.
+
+**Cause.** No check read `awaits_final_report`, and `PendingLineBooker` did not report the lines that it skipped.
+
+**Fix.** A hub's audit has `unreported_stores`, and a retired store's salvage status has `pending_skus`. Either makes `escrow audit`
+incomplete. A salvage or resync of all stores names the former, and `store retire --lost` the latter, and they exit 1.
+
+**Cost.** The audit reads the block headers of each retired store. A line with a wrong sku cannot be dropped after the retirement:
+its item must be created, and the record cleared with `import stock`.
+
+**Tests.** `SalvageLimitsTest` and `UnreachableStoreTest.forcedRetirementIsNamedUntilItsOperationsAreBooked`.

@@ -19,3 +19,19 @@ The list of rebuilds is read in pages.
 format version 3, so the check refuses a salvage until all hub nodes are upgraded. A store node of an earlier release still gets the whole restart point in each reply.
 
 **Tests.** `RepairCompletionTest`, `LargeRepairTest` and `FragmentedCommandTest`.
+
+## Faults after the fence
+
+**A paused store became unreachable,** and all other stores stayed paused with it, because the merge step had to end for all. A store that
+does not answer for 20 s now takes that step in a later round, with the full timeout. That round first waits for the same nodes, so it
+omits no preserved log. `InterruptedRepairTest` shows it.
+
+**A hub fails: still open.** The command retries for `--timeout-s`, and finishes if the hub returns. Two designs were rejected on
+reading the code, and neither was built:
+
+| Design | Why not |
+|---|---|
+| Finish with two hubs | The third may hold operations that the others lack, or fetch from the store at positions that the salvage has filled (`PageSalvager.requireSoleWriter`). Hub 1 is the history's only writer, and the archive has no election. |
+| Lift the fence | A shard may have committed the restart, which frees the store's gift cards, and the closed archive takes no more from the store. |
+
+`InterruptedRepairTest.repairFinishesWithoutAHubThatFailsAfterThePause` is expected to fail.

@@ -11,6 +11,4 @@ without those sales.
 retired at the hubs. The audit, the salvage and the resync name them, and exit 1 until `store retire --lost` has merged their disks. That
 command now also takes a store that the backup precedes.
 
-**Limits.** A store that was retired by force before the backup, and reported its last sales after it, is not found.
-
 **Test.** `ArchiveTest.retirementThatTheHubsLackFailsTheAuditAndTheSalvageUntilItIsRepeated`.

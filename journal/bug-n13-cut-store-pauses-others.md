@@ -4,5 +4,5 @@
 - **Cause:** `Salvage.restartStores` waited for all stores after the fence.
 - **Fix:** a store that does not pause or upload within 20 s is restarted in a later round of the same command.
 - **Cost and limits:** after a restore, deferred claims (N11) cover that store's credits. A store whose API becomes unreachable
-  during the merge, after it has paused, still delays the others.
+  during the merge, after it has paused, is [G4](bug-g4-repair-cannot-finish.md).
 - **Test:** `IntactStoreRepairTest.storeThatIsCutBeforeItsFenceDoesNotStopTheOthers`.

@@ -9,6 +9,6 @@ with none of its 5 sales merged.
 
 **Fix.** A store that was retired by force awaits its final report whatever its epoch.
 
-**Cost.** A plain `store retire` after `--lost` times out, which is a known issue.
+**Cost.** A plain `store retire` after `--lost` timed out, until [N15](bug-n15-retire-after-force.md)'s second fix.
 
 **Test.** `SessionTest.storeThatWasRetiredByForceAfterAFenceAwaitsItsFinalReport`.

@@ -1395,6 +1395,10 @@ paths:
                   archived_position: {type: integer, format: int64}
                   last_operation_position: {type: integer, format: int64}
                   last_operation_time_ms: {type: integer, format: int64}
+                  pending_skus:
+                    type: array
+                    description: The skus of the pending delivery lines. Empty unless the store is retired.
+                    items: {type: string}
                   stamp_positions: {type: array, items: {type: integer, format: int64}}
                   sessions:
                     type: array
@@ -1511,6 +1515,10 @@ paths:
                               ledger_value: {type: [integer, 'null'], format: int64}
                               history_value: {type: integer, format: int64}
                         unbooked_stores: {type: array, items: {type: integer}}
+                        unreported_stores:
+                          type: array
+                          description: The stores that were retired by force, and whose last operations may be missing.
+                          items: {type: integer}
                         forked_stores:
                           type: array
                           description: The stores whose history differs between the hubs. Each counts in `difference_count`.

@@ -9,6 +9,7 @@ import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.admin.deployment.Regions;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.admin.salvage.StoppedDirectories;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.localcluster.LocalCluster;
 import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.runtime.NodeId;
@@ -227,9 +228,11 @@ final class StoreCommand {
                 }
                 // A decision that follows the retirement still adds an operation to the history.
                 HubClient.Store status = hubs.getStore(store);
-                boolean isComplete = status.isArchived()
-                        && !Boolean.TRUE.equals(status.awaitsFinalReport())
-                        && !(hasNodes && status.hasPendingDirectives());
+                // After --lost, the merged position is the start of a generation, which no history reaches.
+                boolean isComplete =
+                        (status.isArchived() || Generations.isGenerationStart(status.highestMergedPosition()))
+                                && !Boolean.TRUE.equals(status.awaitsFinalReport())
+                                && !(hasNodes && status.hasPendingDirectives());
                 if (isComplete && hasNodes) {
                     requireNoPendingLines(
                             client,

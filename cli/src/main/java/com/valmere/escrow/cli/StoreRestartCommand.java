@@ -78,7 +78,7 @@ abstract class StoreRestartCommand extends BaseCommand {
             List<Integer> unreachableStores = new ArrayList<>();
             List<Integer> restartedStores = planRestarts(diagnoses, stopped.listStores(), unreachableStores);
             List<String> lostRetirements =
-                    selection == null ? RemovedStores.describeLostRetirements(client) : List.of();
+                    selection == null ? RemovedStores.describeIncompleteRetirements(client, retiredStores) : List.of();
             lostRetirements.forEach(finding -> getOutput().println("Found: " + finding + "."));
             printList("Plan: salvage the retired stores", retiredStores);
             if (restartedStores.isEmpty() && retiredStores.isEmpty()) {
@@ -94,6 +94,11 @@ abstract class StoreRestartCommand extends BaseCommand {
             } else if (isCatalogOnly()) {
                 printList("Recreated without stock:", recoverCatalog(client, restartedStores));
                 salvage.openStores(restartedStores);
+                // Each store's catalog is a prefix of the lost one, so a later run only appends items.
+                printList(
+                        "Create no new item yet, because the hubs may still lack items of the stores",
+                        unreachableStores);
+                requireReachable(unreachableStores);
                 getOutput()
                         .println("No operation is merged yet. Repeat the changes at the hubs since the backup, in their"
                                 + " original order, and then run this command without --catalog-only.");
@@ -164,8 +169,7 @@ abstract class StoreRestartCommand extends BaseCommand {
                 (diagnosis.hasQuorum() ? restartedStores : unreachableStores).add(diagnosis.store());
             }
         }
-        // Only all stores together have every item that the hubs lack, in its order.
-        if (restartedStores.isEmpty() || isCatalogOnly()) {
+        if (restartedStores.isEmpty()) {
             requireReachable(unreachableStores);
         }
         if (!isCatalogOnly()) {

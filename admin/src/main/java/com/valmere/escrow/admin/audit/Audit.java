@@ -110,6 +110,7 @@ public final class Audit {
                 unverified.add(prefix + "the history gaps of rebuilt stores " + audit.unbookedStores()
                         + " may explain this; book them with 'escrow audit --book-gaps'");
             }
+            audit.unreportedStores().forEach(store -> unverified.add(RemovedStores.describeForcedRetirement(store)));
             if (audit.error() != null) {
                 unverified.add(prefix + audit.error());
             }
@@ -127,6 +128,7 @@ public final class Audit {
         try {
             uncertainOperations.addAll(listUncertainOperations(new HubClient(hubs)));
             differences.addAll(SalvageChecks.checkHubs(new HubClient(hubs)));
+            unverified.addAll(SalvageChecks.describePendingLines(new HubClient(hubs)));
             if (deployment != null) {
                 differences.addAll(RemovedStores.describeLostRetirements(deployment));
                 for (Diagnosis diagnosis : SalvageChecks.diagnoseStores(deployment, DEFAULT_TIMEOUT)) {
@@ -142,7 +144,7 @@ public final class Audit {
                 hubAudits.stream().map(HubAudit::withoutSlices).toList(),
                 slices == null ? 0 : slices.getComparedStoreCount(),
                 differences.stream().distinct().toList(),
-                unverified,
+                unverified.stream().distinct().toList(),
                 slices == null ? List.of() : slices.describeSkippedNodes(),
                 unexaminedNodes,
                 uncertainOperations);

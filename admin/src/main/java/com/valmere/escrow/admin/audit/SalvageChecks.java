@@ -4,8 +4,11 @@ import com.valmere.escrow.admin.api.DeploymentClient;
 import com.valmere.escrow.admin.api.HubClient;
 import com.valmere.escrow.admin.salvage.DeploymentAccess;
 import com.valmere.escrow.admin.salvage.Diagnosis;
+import com.valmere.escrow.admin.salvage.RemovedStores;
 import com.valmere.escrow.admin.salvage.Salvage;
 import com.valmere.escrow.hub.audit.HubAudit;
+import com.valmere.escrow.hub.rebuild.SalvageStatus;
+import com.valmere.escrow.runtime.http.Json;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,6 +39,20 @@ final class SalvageChecks {
         return hubAudits.stream()
                 .flatMap(audit -> audit.forkedStores().stream())
                 .map(store -> "store " + store + " " + Diagnosis.FORK_FINDING + ADVICE)
+                .toList();
+    }
+
+    /** Returns a line for each retired store whose history has pending delivery lines. */
+    static List<String> describePendingLines(HubClient hubs) {
+        return hubs.streamList("/v1/stores?consistency=stale", "stores")
+                .filter(store -> store.required("is_retired").asBoolean())
+                .map(store -> store.required("store").asInt())
+                .flatMap(store -> {
+                    JsonNode status = hubs.api().getJson("/v1/stores/" + store + "/salvage");
+                    return RemovedStores.describePendingLines(
+                            store, Json.MAPPER.treeToValue(status, SalvageStatus.class))
+                            .stream();
+                })
                 .toList();
     }
 

@@ -1,11 +1,13 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
 import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.RestartPoints;
+import com.valmere.escrow.protocol.block.RangeDigest;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.salvage.Doubts;
 import com.valmere.escrow.store.salvage.LogSummary;
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
@@ -49,6 +52,7 @@ public final class Salvage {
     private final Consumer<String> progressListener;
     private final Set<String> unverifiedLogs = new ConcurrentSkipListSet<>();
     private final Set<String> damagedLogs = new ConcurrentSkipListSet<>();
+    private final Set<String> pendingLineFindings = new ConcurrentSkipListSet<>();
     private final Set<Integer> incompleteStores = new ConcurrentSkipListSet<>();
 
     /** @param timeout how long one store may take for one step */
@@ -110,10 +114,16 @@ public final class Salvage {
                 store -> reportMissingRange(store, Objects.requireNonNull(currentLogByStore.get(store)), stoppedLogs));
         progressListener.accept("Pausing the tills.");
         Set<Integer> remainingStores = new TreeSet<>(stores);
+        Map<Integer, List<NodeId>> unreachableNodesByStore = new ConcurrentHashMap<>();
         while (!remainingStores.isEmpty()) {
-            List<Integer> pausedStores = pauseStores(remainingStores);
-            restartPausedStores(pausedStores, currentLogByStore, stoppedLogs);
-            pausedStores.forEach(remainingStores::remove);
+            restartPausedStores(
+                            pauseStores(remainingStores),
+                            store -> trySalvageRunningStore(
+                                    store,
+                                    Objects.requireNonNull(currentLogByStore.get(store)),
+                                    stoppedLogs,
+                                    unreachableNodesByStore))
+                    .forEach(remainingStores::remove);
         }
         runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
     }
@@ -154,19 +164,43 @@ public final class Salvage {
                 .toList();
     }
 
-    private void restartPausedStores(
-            List<Integer> stores, Map<Integer, NamedLog> currentLogByStore, List<StoppedLog> stoppedLogs) {
+    /** Restarts and returns those of {@code stores} for which {@code salvageStep} has a result. */
+    private List<Integer> restartPausedStores(
+            List<Integer> stores, Function<Integer, Optional<SalvagedStore>> salvageStep) {
         progressListener.accept("Merging the logs into the history and the ledger.");
-        List<SalvagedStore> salvaged = access.mapAll(
-                stores,
-                store -> new SalvagedStore(
-                        store,
-                        salvageRunningStore(store, Objects.requireNonNull(currentLogByStore.get(store)), stoppedLogs)));
+        List<SalvagedStore> salvaged = access.mapAll(stores, salvageStep).stream()
+                .flatMap(Optional::stream)
+                .toList();
         progressListener.accept("Restarting the stores with new slices.");
-        access.mapAll(
+        return access.mapAll(
                 salvaged,
                 result -> client.rebuildStore(
-                        result.store(), "?resync=restart&salvaged_logs=" + String.join(",", result.logIds())));
+                                result.store(), "?resync=restart&salvaged_logs=" + String.join(",", result.logIds()))
+                        .store());
+    }
+
+    /** Returns nothing the first time that nodes of {@code store} do not answer, and adds them to {@code unreachableNodesByStore}. */
+    private Optional<SalvagedStore> trySalvageRunningStore(
+            int store,
+            NamedLog currentLog,
+            List<StoppedLog> stoppedLogs,
+            Map<Integer, List<NodeId>> unreachableNodesByStore) {
+        List<NodeId> unreachableNodes = unreachableNodesByStore.get(store);
+        if (unreachableNodes == null) {
+            client.timeoutByStore().put(store, PAUSE_TIMEOUT);
+        } else {
+            // The salvage would omit the preserved log of a node that is still unreachable.
+            client.callNodes(unreachableNodes, "GET", "/v1/logs", null, SalvageEndpoints.NodeLogs.class);
+        }
+        try {
+            return Optional.of(new SalvagedStore(store, salvageRunningStore(store, currentLog, stoppedLogs)));
+        } catch (SalvageClient.StoreTimeoutException e) {
+            unreachableNodesByStore.put(store, e.nodes);
+            progressListener.accept("Store " + store + " does not answer, so it restarts after the others.");
+            return Optional.empty();
+        } finally {
+            client.timeoutByStore().remove(store);
+        }
     }
 
     /**
@@ -191,12 +225,20 @@ public final class Salvage {
 
     /** The second step of {@link #rebuildStores}. */
     public List<RebuiltStore> endHistories(Collection<Integer> stores) {
-        return access.mapAll(stores, store -> client.rebuildStore(store, ""));
+        return access.mapAll(stores, store -> {
+            RebuiltStore rebuilt = client.rebuildStore(store, "");
+            RemovedStores.describePendingLines(store, client.getStatus(store)).ifPresent(finding -> {
+                progressListener.accept("Found: " + finding + ".");
+                pendingLineFindings.add(finding);
+            });
+            return rebuilt;
+        });
     }
 
     /**
      * Throws {@link CommandException} if a log was damaged, or if a stopped, preserved or diverged one had operations that pruned
-     * history may or may not have held, or if some of a store's positions are neither at the hubs nor in a log.
+     * history may or may not have held, or if some of a store's positions are neither at the hubs nor in a log, or if a
+     * retired store has pending delivery lines.
      */
     public void requireVerifiedLogs() {
         if (!incompleteStores.isEmpty()) {
@@ -213,6 +255,9 @@ public final class Salvage {
             throw new CommandException(
                     "these logs are damaged: " + String.join(", ", damagedLogs)
                             + ". All that is readable in them is merged. Give the stores' other disks to --from, or compare the history with the tills' receipts.");
+        }
+        if (!pendingLineFindings.isEmpty()) {
+            throw new CommandException(String.join(". ", pendingLineFindings) + ". All other operations are merged.");
         }
     }
 
@@ -346,10 +391,20 @@ public final class Salvage {
     }
 
     /** Returns whether the history so far is only of the branch of {@code currentLog}. Every salvaged operation follows that log. */
-    private boolean isHistoryPrefixOf(int store, NamedLog currentLog) {
+    private boolean isHistoryPrefixOf(int store, NamedLog currentLog) throws IOException {
         SalvageStatus status = client.getStatus(store);
-        return currentLog.differences().ranges().isEmpty()
-                && status.archivedPosition() <= client.getSummary(store, status).position();
+        LogSummary summary = client.getSummary(store, status);
+        List<RangeDigest> differences = currentLog.differences().ranges();
+        if (status.archivedPosition() <= summary.position()) {
+            return differences.isEmpty();
+        }
+        // An interrupted salvage, or another disk with the same log, has appended operations at new positions.
+        long sharedPosition = differences.isEmpty()
+                ? summary.position()
+                : differences.getFirst().afterPosition();
+        return !summary.isDiverged()
+                && Generations.isSalvagePosition(status.archivedPosition())
+                && LoggedOperations.containsHistory(client, store, currentLog.source(), sharedPosition);
     }
 
     /** A running store keeps the outcomes of its own log, so only the stopped logs matter. */

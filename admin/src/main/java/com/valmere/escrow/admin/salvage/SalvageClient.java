@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,8 +34,10 @@ import tools.jackson.databind.JsonNode;
 /**
  * The HTTP calls of a salvage. Each is repeated at each node in turn until {@code timeout}, and a refusal throws a
  * {@link CommandException}.
+ *
+ * @param timeoutByStore shorter timeouts for the calls to some stores, after which they throw {@link StoreTimeoutException}
  */
-record SalvageClient(NodeAccess access, Duration timeout) {
+record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration> timeoutByStore) {
     static final String MERGE_QUERY = "?resync=merge";
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
@@ -45,6 +48,21 @@ record SalvageClient(NodeAccess access, Duration timeout) {
 
     /** A store reports twice a second. */
     private static final long MAX_LINK_SILENCE_MS = 3_000;
+
+    static final class StoreTimeoutException extends CommandException {
+        private static final long serialVersionUID = 1;
+
+        final transient List<NodeId> nodes;
+
+        StoreTimeoutException(List<NodeId> nodes) {
+            super("none of " + nodes + " answers.");
+            this.nodes = nodes;
+        }
+    }
+
+    SalvageClient(NodeAccess access, Duration timeout) {
+        this(access, timeout, new ConcurrentHashMap<>());
+    }
 
     /** Returns nothing if the ledger has no such store. */
     Optional<SalvageStatus> findStatus(int store) {
@@ -81,6 +99,11 @@ record SalvageClient(NodeAccess access, Duration timeout) {
                 getStorePath(store, "/history-digest?after=" + afterPosition + "&last=" + lastPosition),
                 null,
                 RangeDigest.class);
+    }
+
+    JsonNode readHistoryPage(int store, long afterPosition) {
+        return callHubs(
+                "GET", getStorePath(store, "/operations?limit=1000&after=" + afterPosition), null, JsonNode.class);
     }
 
     /** Returns the stores from which a shard has just heard. */
@@ -229,8 +252,19 @@ record SalvageClient(NodeAccess access, Duration timeout) {
             Predicate<NodeAccess.Response> isFinal) {
         List<NodeId> rotation = new ArrayList<>(nodes);
         NodeAccess.Response[] response = new NodeAccess.Response[1];
+        NodeId firstNode = nodes.getFirst();
+        Duration storeTimeout = firstNode.role() == NodeId.Role.STORE ? timeoutByStore.get(firstNode.group()) : null;
+        long startTimeMs = access.getMonotonicTimeMs();
         boolean isAnswered = waitUntil(() -> {
-            response[0] = sendOnce(rotation.getFirst(), method, target, body, REQUEST_TIMEOUT);
+            if (storeTimeout != null && access.getMonotonicTimeMs() - startTimeMs > storeTimeout.toMillis()) {
+                throw new StoreTimeoutException(nodes);
+            }
+            response[0] = sendOnce(
+                    rotation.getFirst(),
+                    method,
+                    target,
+                    body,
+                    storeTimeout == null ? REQUEST_TIMEOUT : storeTimeout.dividedBy(nodes.size()));
             Collections.rotate(rotation, -1);
             return isFinal.test(response[0])
                     || (!HttpResponse.isRetryable(response[0].status()) && response[0].status() != 409);

@@ -136,6 +136,7 @@ final class AuditCoordinator {
                                 .distinct()
                                 .toList(),
                         List.of(),
+                        List.of(),
                         listSliceDigests(shards)));
     }
 

@@ -5,6 +5,10 @@ import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.http.QueryParameters;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.CompareOptions;
+import com.valmere.escrow.hub.wire.LedgerQuery;
+import com.valmere.escrow.hub.wire.Page;
+import com.valmere.escrow.hub.wire.SessionView;
+import com.valmere.escrow.protocol.Limits;
 import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
@@ -104,6 +108,7 @@ public final class AuditEndpoint {
     private CompletableFuture<List<HubAudit>> auditHubs(int delayMs, CompareOptions options) {
         return ledger.requireEqualReplicas(context.shardCount())
                 .thenCompose(_ -> auditEachHub(delayMs, options))
+                .thenCompose(this::addUnreportedStores)
                 .exceptionally(
                         failure -> List.of(HubAudit.ofError(context.id().replica(), Futures.describeFailure(failure))));
     }
@@ -114,6 +119,27 @@ public final class AuditEndpoint {
                 .thenCompose(hubs -> hubs.stream().allMatch(hub -> hub.error() == null)
                         ? addForkedStores(hubs)
                         : CompletableFuture.completedFuture(hubs));
+    }
+
+    /** The sums do not show the operations that a store never reported. A stale read suffices after the capture step. */
+    private CompletableFuture<List<HubAudit>> addUnreportedStores(List<HubAudit> hubs) {
+        if (hubs.get(context.id().replica() - 1).error() != null) {
+            return CompletableFuture.completedFuture(hubs);
+        }
+        LedgerQuery query = LedgerQuery.newBuilder()
+                .setListSessions(Page.newBuilder().setLimit(Limits.MAX_STORE_COUNT))
+                .build();
+        return Futures.awaitAll(IntStream.rangeClosed(1, context.shardCount())
+                        .mapToObj(shard -> ledger.query(shard, query, true)))
+                .thenApply(results -> results.stream()
+                        .flatMap(result -> result.getSessionsList().stream())
+                        .filter(SessionView::getAwaitsFinalReport)
+                        .map(SessionView::getStore)
+                        .distinct()
+                        .toList())
+                .thenApply(stores -> hubs.stream()
+                        .map(hub -> hub.withUnreportedStores(stores))
+                        .toList());
     }
 
     /** The sums do not show two branches with equal effects, or a difference that a booked gap has absorbed. */

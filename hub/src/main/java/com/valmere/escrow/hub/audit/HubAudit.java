@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param differences the first few of {@code differenceCount}
  * @param unbookedStores rebuilt stores whose lost operations may explain differences
  * @param forkedStores the stores whose history differs between the hubs; each counts in {@code differenceCount}
+ * @param unreportedStores the stores that were retired by force, and whose last operations the hubs may lack
  * @param slices what each store should hold; a session with a directive in flight is omitted
  */
 public record HubAudit(
@@ -27,10 +28,12 @@ public record HubAudit(
         List<Difference> differences,
         List<Integer> unbookedStores,
         List<Integer> forkedStores,
+        List<Integer> unreportedStores,
         List<SliceDigest> slices) {
-    /** The response of release 0.1.0 has no {@code forkedStores}. */
+    /** The response of release 0.1.0 has no {@code forkedStores}, and that of 0.2.0 no {@code unreportedStores}. */
     public HubAudit {
         forkedStores = Objects.requireNonNullElse(forkedStores, List.of());
+        unreportedStores = Objects.requireNonNullElse(unreportedStores, List.of());
     }
 
     /**
@@ -47,14 +50,22 @@ public record HubAudit(
             long historyValue) {}
 
     public HubAudit withoutSlices() {
-        return copyWith(differenceCount, forkedStores, List.of());
+        return copyWith(differenceCount, forkedStores, unreportedStores, List.of());
     }
 
     HubAudit withForkedStores(List<Integer> stores) {
-        return copyWith(differenceCount + stores.size(), stores, slices);
+        return copyWith(differenceCount + stores.size(), stores, unreportedStores, slices);
     }
 
-    private HubAudit copyWith(long newDifferenceCount, List<Integer> newForkedStores, List<SliceDigest> newSlices) {
+    HubAudit withUnreportedStores(List<Integer> stores) {
+        return copyWith(differenceCount, forkedStores, stores, slices);
+    }
+
+    private HubAudit copyWith(
+            long newDifferenceCount,
+            List<Integer> newForkedStores,
+            List<Integer> newUnreportedStores,
+            List<SliceDigest> newSlices) {
         return new HubAudit(
                 hub,
                 error,
@@ -67,10 +78,11 @@ public record HubAudit(
                 differences,
                 unbookedStores,
                 newForkedStores,
+                newUnreportedStores,
                 newSlices);
     }
 
     static HubAudit ofError(int hub, String error) {
-        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+        return new HubAudit(hub, error, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 }

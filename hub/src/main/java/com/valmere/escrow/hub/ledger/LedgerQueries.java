@@ -22,6 +22,7 @@ import com.valmere.escrow.hub.wire.SliceView;
 import com.valmere.escrow.hub.wire.StorePage;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
+import com.valmere.escrow.protocol.wire.RestartPoint;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -144,11 +145,17 @@ final class LedgerQueries {
                 .limit(page.getLimit())
                 .forEach(session -> result.addSessions(session.toView().toBuilder()
                         .setExpiredAtMs(getExpiryTimeMs(session))
-                        .setAwaitsFinalReport(session.awaitsFinalReport())
+                        .setAwaitsFinalReport(session.awaitsFinalReport() && !isDeclaredLost(session))
                         .setIsReplaying(shard.restores.isReplaying(session.getStore()))));
         if (sessions.size() > page.getLimit() && page.getLimit() > 0) {
             result.setNext(sessions.get(page.getLimit() - 1).getStore());
         }
+    }
+
+    /** The last step of a resync has another target, and leaves a store that may have restarted and sold. */
+    private boolean isDeclaredLost(Session session) {
+        RestartPoint restartPoint = shard.rebuilds.findRestartPoint(session);
+        return restartPoint != null && restartPoint.getTarget() == RestartPoint.Target.TARGET_NEW_NODES;
     }
 
     private long getExpiryTimeMs(Session session) {

@@ -23,9 +23,7 @@ record PendingLineBooker(NodeContext context, LedgerClient ledger, ArchiveStorag
 
     /** Appends a delivery for each line whose item exists. The store's history must be closed by a merge. */
     CompletableFuture<Void> bookKnownLines(int store, long cursor) {
-        List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
-        return context.loop()
-                .runInBackground(() -> new PendingLineScanner().findUnresolvedLines(storage, extents))
+        return readPendingLines(store)
                 .thenCompose(lines -> Futures.awaitAll(lines.stream().map(this::resolveLine)))
                 .thenApply(resolutions -> resolutions.stream()
                         .flatMap(Optional::stream)
@@ -35,6 +33,19 @@ record PendingLineBooker(NodeContext context, LedgerClient ledger, ArchiveStorag
                         ? CompletableFuture.<Void>completedFuture(null)
                         : salvager.appendOperations(store, cursor, batch)
                                 .thenCompose(_ -> bookKnownLines(store, cursor)));
+    }
+
+    CompletableFuture<List<String>> listPendingSkus(int store) {
+        return readPendingLines(store)
+                .thenApply(lines -> lines.stream()
+                        .map(PendingDeliveryLine::getSku)
+                        .distinct()
+                        .toList());
+    }
+
+    private CompletableFuture<List<PendingDeliveryLine>> readPendingLines(int store) {
+        List<Extent> extents = storage.getExtents(store, 0, Long.MAX_VALUE);
+        return context.loop().runInBackground(() -> new PendingLineScanner().findUnresolvedLines(storage, extents));
     }
 
     private CompletableFuture<Optional<RecordedOperation>> resolveLine(PendingDeliveryLine pending) {

@@ -23,6 +23,7 @@ import com.valmere.escrow.runtime.http.HttpResponse;
 import com.valmere.escrow.runtime.http.Problem;
 import com.valmere.escrow.runtime.http.Routes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -81,7 +82,14 @@ public final class RecoveryService {
     }
 
     public CompletableFuture<RenderedResponse> getStatus(int store) {
-        return renderResult(sessions.readBranches(store).thenCombine(storage.readHistoryEnd(store), SalvageStatus::of));
+        var historyEnd = storage.readHistoryEnd(store);
+        return renderResult(sessions.readBranches(store).thenCompose(shards -> {
+            CompletableFuture<List<String>> pendingSkus =
+                    shards.getFirst().getSession().getIsRetired()
+                            ? rebuilder.pendingLines().listPendingSkus(store)
+                            : CompletableFuture.completedFuture(List.of());
+            return historyEnd.thenCombine(pendingSkus, (end, skus) -> SalvageStatus.of(shards, end, skus));
+        }));
     }
 
     public CompletableFuture<HistoryDigest> computeDigest(HistoryDigest range) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.wire.SessionView;
 import com.valmere.escrow.protocol.wire.EventStamp;
 import com.valmere.escrow.protocol.wire.HistoryEnd;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -15,6 +16,7 @@ import java.util.TreeSet;
  * @param lastOperationPosition the position of the last archived operation, or 0
  * @param sessions in shard order
  * @param stampPositions the positions at which a log's events tell which branch it is on
+ * @param pendingSkus the skus of the history's pending delivery lines; empty unless the store is retired
  */
 public record SalvageStatus(
         long archivedPosition,
@@ -22,7 +24,13 @@ public record SalvageStatus(
         long lastOperationTimeMs,
 
         List<ShardSession> sessions,
-        List<Long> stampPositions) {
+        List<Long> stampPositions,
+        List<String> pendingSkus) {
+    /** The response of release 0.2.0 has no {@code pendingSkus}. */
+    public SalvageStatus {
+        pendingSkus = Objects.requireNonNullElse(pendingSkus, List.of());
+    }
+
     /** {@code cursorFingerprint} is 0 if the shard does not know its event at {@code cursor}. */
     public record ShardSession(
             long epoch,
@@ -43,7 +51,7 @@ public record SalvageStatus(
         }
     }
 
-    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end) {
+    static SalvageStatus of(List<MergedBranches> shards, HistoryEnd end, List<String> pendingSkus) {
         EventStamp lastOperation = end.getLastOperation();
         Set<Long> positions = new TreeSet<>(List.of(lastOperation.getPosition()));
         for (MergedBranches shard : shards) {
@@ -60,6 +68,7 @@ public record SalvageStatus(
                 lastOperation.getPosition(),
                 lastOperation.getRecordedAtMs(),
                 shards.stream().map(ShardSession::of).toList(),
-                List.copyOf(positions));
+                List.copyOf(positions),
+                pendingSkus);
     }
 }

@@ -43,7 +43,6 @@ class SalvageLimitsTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void saleIsVoidableAfterAnInterruptedResync() throws IOException {
         Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
         sellItems(1, 1);
@@ -67,7 +66,6 @@ class SalvageLimitsTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void retirementOfALostStoreNamesItsPendingLines() {
         cutStore();
         simulator.runFor(SETTLE_TIME_MS);
@@ -85,7 +83,6 @@ class SalvageLimitsTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void auditNamesAStoreThatWasRetiredByForce() {
         cutStore();
         simulator.runFor(SETTLE_TIME_MS);

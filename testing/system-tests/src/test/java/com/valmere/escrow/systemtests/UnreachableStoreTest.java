@@ -8,6 +8,8 @@ import com.valmere.escrow.systemtests.harness.ChainExtension;
 import com.valmere.escrow.systemtests.harness.DedicatedChain;
 import com.valmere.escrow.systemtests.harness.TestChain;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -27,6 +29,14 @@ class UnreachableStoreTest {
 
     @Test
     @DedicatedChain(storeCount = 2)
+    void catalogOnlyResyncReadsTheOtherStoresAndFails(TestChain chain) throws IOException {
+        chain.getCluster().killNodes(NodeId.ofStore(2, 1).getGroupMembers());
+
+        assertFinding(chain, "may still lack items of the stores 2", "store", "resync", "--catalog-only");
+    }
+
+    @Test
+    @DedicatedChain(storeCount = 2)
     void retirementAfterAForcedOneFailsWhileTheStoreIsCutOff(TestChain chain) throws IOException {
         chain.partitionStore(2);
         chain.runCommand("store", "retire", "--store", 2, "--force").requireSuccess();
@@ -36,5 +46,36 @@ class UnreachableStoreTest {
                 .contains("has not yet returned its slices and history");
 
         chain.runCommand("store", "retire", "--store", 2, "--lost").requireSuccess();
+    }
+
+    @Test
+    @DedicatedChain(storeCount = 2)
+    void forcedRetirementIsNamedUntilItsOperationsAreBooked(TestChain chain) throws IOException {
+        chain.partitionStore(2);
+        chain.getClient()
+                .createStoreClient(2)
+                .sendRequest(
+                        "POST",
+                        "/v1/deliveries",
+                        Map.of("till", "t", "sequence", 1, "lines", List.of(Map.of("sku", "oolong", "quantity", 8))))
+                .requireSuccess();
+        chain.runCommand("store", "retire", "--store", 2, "--force").requireSuccess();
+        assertFinding(chain, "store 2 was retired by force", "audit", "--timeout-s", 0);
+        assertFinding(chain, "store 2 was retired by force", "store", "resync");
+
+        assertFinding(chain, "oolong", "store", "retire", "--store", 2, "--lost");
+        assertFinding(chain, "oolong", "audit", "--timeout-s", 0);
+
+        chain.getHubs().putItem("oolong", Map.of("name", "Oolong"));
+        chain.runCommand("store", "retire", "--store", 2, "--lost").requireSuccess();
+        assertThat(chain.getHubs().getItem("oolong").onHand()).isEqualTo(8);
+        chain.runCommand("store", "retire", "--store", 2, "--timeout-s", 0).requireSuccess();
+        chain.assertCleanAudit();
+    }
+
+    private static void assertFinding(TestChain chain, String expectedFinding, Object... arguments) throws IOException {
+        var result = chain.runCommand(arguments);
+        assertThat(result.output()).contains(expectedFinding);
+        assertThat(result.exitCode()).isEqualTo(1);
     }
 }
