@@ -12,3 +12,7 @@
 node of this release has run has no such file, so its chain cannot be checked.
 
 **Test.** `SalvageInputTest`.
+
+**Still open.** Release 0.2.0 wrote no identifier of the chain. A comparison with the history cannot replace it: a store that forked before its
+first upload shares no operation with the history either. Refusing every such directory would lose the sales on the chain's own old disks.
+`directoryOfAnotherChainWithoutAChainIdIsRefused` is expected to fail.

@@ -7,3 +7,5 @@
 - **Cost and limits:** an unresolved line keeps its store's later history from being pruned. A line that an earlier release has
   pruned is still lost by a rebuild, or by a salvage of a forked store.
 - **Test:** `IntactStoreRepairTest.pendingLineOutlastsAPrune`.
+- **Still open:** after a rebuild without disks, no copy of such a line exists. A forked store still has it, but keeping it would book it
+  twice if the other branch has resolved it, and a restart point lists no resolutions. No test shows this, because this release cannot make that prune.

@@ -8,8 +8,6 @@ reread from an older cursor would do the same.
 **Cause.** I3 added `business_date` and other fields to the id's hash, for all history.
 
 **Fix.** That part of I3 was undone. The history does not record an operation's format version, so the new fields cannot be limited
-to new operations without a new block format. The old bug is the lesser one: it needs a rolled-back store whose till reuses a
-sequence for an equal basket.
+to new operations without a new block format. [I3](bug-i3-feed-after-repair.md) now changes only an id that two requests would share.
 
-**Test.** `CompleteReadTest.salesThatDifferOnlyInTheBusinessDateHaveDifferentIds` is expected to fail again, so it also fails the
-build if the ids change in that way.
+**Test.** `CompleteReadTest.businessDateDoesNotChangeAnUnambiguousId`.

@@ -117,6 +117,22 @@ final class FeedCursor {
         state.setRebuildTimeMs(Math.max(getRebuildTimeMs(), timeMs));
     }
 
+    long getRestoreTimeMs(int shard) {
+        return shard <= state.getRestoreTimesMsCount() ? state.getRestoreTimesMs(shard - 1) : 0;
+    }
+
+    void advanceRestoreTime(int shard, long timeMs) {
+        while (state.getRestoreTimesMsCount() < shard) {
+            state.addRestoreTimesMs(0);
+        }
+        state.setRestoreTimesMs(shard - 1, Math.max(getRestoreTimeMs(shard), timeMs));
+    }
+
+    /** Returns the 409 that tells a consumer to continue from this cursor. */
+    Problem createRestoreProblem(String detail) {
+        return new Problem(409, "ledger_restored", detail).addMember("cursor", formatCursor());
+    }
+
     FeedCursor copyCursor() {
         return new FeedCursor(state.clone());
     }

@@ -85,10 +85,21 @@ public final class FeedEndpoint {
         }
 
         CompletableFuture<HttpResponse> readPage() {
+            return new RestoreDetector(ledger, context.shardCount(), allowsStale)
+                    .rewindCursor(cursor)
+                    .thenCompose(this::readEntries);
+        }
+
+        private CompletableFuture<HttpResponse> readEntries(boolean isRewound) {
             FeedCursor start = cursor.copyCursor();
-            return new HubEntries(ledger)
+            return new HubEntries(context.loop(), ledger)
                     .readEntries(cursor, remainingCount, allowsStale)
                     .thenCompose(result -> {
+                        // Follows the check of the hub entries, so that one 409 rewinds all sources.
+                        if (isRewound) {
+                            throw start.createRestoreProblem(
+                                    "the hubs were restored from a backup that lacks positions which this cursor has read; cursor reads those positions again");
+                        }
                         ByteString array = ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(result.entries()));
                         addEntries(
                                 array.substring(1, array.size() - 1),

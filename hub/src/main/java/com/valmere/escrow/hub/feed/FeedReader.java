@@ -7,6 +7,7 @@ import com.valmere.escrow.hub.archive.query.SkuCache;
 import com.valmere.escrow.hub.archive.storage.ArchiveStorage;
 import com.valmere.escrow.hub.archive.storage.Extent;
 import com.valmere.escrow.hub.http.ApiValues;
+import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.wire.FeedPart;
 import com.valmere.escrow.hub.wire.FeedQuery;
 import com.valmere.escrow.protocol.Fingerprint;
@@ -14,14 +15,21 @@ import com.valmere.escrow.protocol.Identity;
 import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
+import com.valmere.escrow.protocol.block.Block;
+import com.valmere.escrow.protocol.block.OperationFingerprints;
 import com.valmere.escrow.protocol.json.OperationWriter;
+import com.valmere.escrow.protocol.wire.BlockHeader;
 import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.TaskQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -32,11 +40,13 @@ public final class FeedReader {
     private static final int MAX_CONCURRENT_READ_COUNT = 4;
     private static final int MAX_WAITING_READ_COUNT = 128;
 
-    private record Backlog(int store, long afterPosition, long lastPosition, List<Extent> extents) {}
+    /** {@code allExtents} is the whole history, or empty if the range has no salvaged operation. */
+    private record Backlog(
+            int store, long afterPosition, long lastPosition, List<Extent> extents, List<Extent> allExtents) {}
 
     private sealed interface Entry {}
 
-    private record OperationEntry(int store, RecordedOperation recorded) implements Entry {}
+    private record OperationEntry(int store, RecordedOperation recorded, String idSuffix) implements Entry {}
 
     private record PrunedEntry(int store, long afterPosition, long lastPosition) implements Entry {}
 
@@ -80,7 +90,13 @@ public final class FeedReader {
                 part.setNextStore(store);
                 break;
             }
-            backlogs.add(new Backlog(store, after, last, storage.getExtents(store, after, last)));
+            boolean mayHaveSalvage = Generations.isSalvagePosition(last) || !Generations.isSameGeneration(after, last);
+            backlogs.add(new Backlog(
+                    store,
+                    after,
+                    last,
+                    storage.getExtents(store, after, last),
+                    mayHaveSalvage ? storage.getExtents(store, 0, last) : List.of()));
             remainingPositionCount -= last - after;
         }
         return backlogs;
@@ -104,6 +120,7 @@ public final class FeedReader {
                 entries.add(new PrunedEntry(store, position, prunedPosition));
                 position = prunedPosition;
             }
+            Map<String, Long> firstRequestHashById = readFirstRequestHashes(backlog, page);
             for (RecordedOperation recorded : page.operations()) {
                 if (recorded.position() <= position) {
                     continue;
@@ -112,7 +129,7 @@ public final class FeedReader {
                     hasMore = true;
                     break;
                 }
-                entries.add(new OperationEntry(store, recorded));
+                entries.add(new OperationEntry(store, recorded, formatIdSuffix(store, recorded, firstRequestHashById)));
                 remainingBytes -= OperationScanner.estimateSizeBytes(recorded);
                 position = recorded.position();
             }
@@ -123,6 +140,46 @@ public final class FeedReader {
             }
         }
         return entries;
+    }
+
+    /** Returns the hash of the history's first request with each id that a salvaged operation of {@code page} has. */
+    private Map<String, Long> readFirstRequestHashes(Backlog backlog, OperationPage page) throws IOException {
+        Set<Identity> identities = page.operations().stream()
+                .filter(recorded -> Generations.isSalvagePosition(recorded.position()))
+                .map(recorded -> recorded.request().identity())
+                .collect(Collectors.toSet());
+        Map<String, Long> hashById = new HashMap<>();
+        if (identities.isEmpty()) {
+            return hashById;
+        }
+        for (Extent extent : backlog.allExtents()) {
+            BlockHeader header = storage.readHeader(extent);
+            if (identities.stream().anyMatch(identity -> Block.mayContain(header, identity))) {
+                storage.openExtent(extent, 0).forEachRemaining(recorded -> {
+                    if (identities.contains(recorded.request().identity())) {
+                        hashById.putIfAbsent(formatId(backlog.store(), recorded), computeRequestHash(recorded));
+                    }
+                });
+            }
+        }
+        return hashById;
+    }
+
+    /** {@link #formatId} omits some fields, and released ids must not change. So only a second request with an id gets a suffix. */
+    private static String formatIdSuffix(
+            int store, RecordedOperation recorded, Map<String, Long> firstRequestHashById) {
+        if (!Generations.isSalvagePosition(recorded.position()) || recorded.voidedSale() != null) {
+            return "";
+        }
+        long hash = computeRequestHash(recorded);
+        return firstRequestHashById.getOrDefault(formatId(store, recorded), hash) == hash
+                ? ""
+                : "-" + Long.toHexString(hash);
+    }
+
+    private static long computeRequestHash(RecordedOperation recorded) {
+        return OperationFingerprints.computeFingerprint(
+                new RecordedOperation(0, 0, recorded.mode(), recorded.request(), null));
     }
 
     private CompletableFuture<FeedPart> renderEntries(List<Entry> entries, FeedPart.Builder part) {
@@ -187,8 +244,8 @@ public final class FeedReader {
     private static void writeEntry(JsonGenerator json, OperationWriter writer, Entry entry) {
         json.writeStartObject();
         switch (entry) {
-            case OperationEntry(int store, RecordedOperation recorded) -> {
-                json.writeStringProperty("id", formatId(store, recorded));
+            case OperationEntry(int store, RecordedOperation recorded, String idSuffix) -> {
+                json.writeStringProperty("id", formatId(store, recorded) + idSuffix);
                 json.writeStringProperty("type", "operation");
                 json.writeStringProperty("recorded_at", ApiValues.formatTime(recorded.recordedAtMs()));
                 json.writeObjectPropertyStart("data");

@@ -9,8 +9,8 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerQuery;
 import com.valmere.escrow.hub.wire.Page;
 import com.valmere.escrow.hub.wire.QueryResult;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.Futures;
-import com.valmere.escrow.runtime.http.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +18,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the feed's entries that originate at the hub: imports, adjustments and compensations. */
-record HubEntries(LedgerClient ledger) {
+record HubEntries(EventLoop loop, LedgerClient ledger) {
+    private static final long LEADER_TIMEOUT_MS = 1_000;
+
     record Entry(String id, String type, String recordedAt, Object data) {}
 
     record ImportData(String subject, int rowCount, long totalQuantity) {}
@@ -39,12 +41,25 @@ record HubEntries(LedgerClient ledger) {
         return Futures.awaitAll(IntStream.rangeClosed(1, cursor.getShardCount())
                         .mapToObj(shard ->
                                 ledger.query(shard, createQuery(cursor.getEntryId(shard), limit), allowsStale)))
-                .thenApply(results -> {
-                    if (!allowsStale) {
-                        checkContinuity(cursor, results);
-                    }
-                    return takeEntries(cursor, results, limit);
-                });
+                .thenCompose(results -> Futures.awaitAll(IntStream.rangeClosed(1, results.size())
+                                .mapToObj(shard -> detectLostEntry(cursor, shard, results.get(shard - 1), allowsStale)))
+                        .thenApply(isLostByShard -> {
+                            checkContinuity(cursor, isLostByShard);
+                            return takeEntries(cursor, results, limit);
+                        }));
+    }
+
+    /** Returns whether the shard has lost the last entry read. If a stale replica ends before it, only the leader can tell. */
+    private CompletableFuture<Boolean> detectLostEntry(
+            FeedCursor cursor, int shard, QueryResult result, boolean isStale) {
+        boolean isMissing = !continuesCursor(cursor, shard, result);
+        if (!isMissing || !isStale || result.getFeedEntriesCount() > 0) {
+            return CompletableFuture.completedFuture(isMissing);
+        }
+        CompletableFuture<Boolean> isMissingAtLeader = ledger.query(
+                        shard, createQuery(cursor.getEntryId(shard), 0), false)
+                .handle((current, failure) -> failure == null && !continuesCursor(cursor, shard, current));
+        return Futures.awaitOrElse(loop, isMissingAtLeader, LEADER_TIMEOUT_MS, false);
     }
 
     /** Starts with the last entry read, so that the answer shows whether the shard still has it. */
@@ -54,18 +69,15 @@ record HubEntries(LedgerClient ledger) {
                 .build();
     }
 
-    private static void checkContinuity(FeedCursor cursor, List<QueryResult> results) {
-        List<Integer> restoredShards = IntStream.rangeClosed(1, results.size())
-                .filter(shard -> !continuesCursor(cursor, shard, results.get(shard - 1)))
+    private static void checkContinuity(FeedCursor cursor, List<Boolean> isLostByShard) {
+        List<Integer> restoredShards = IntStream.rangeClosed(1, isLostByShard.size())
+                .filter(shard -> isLostByShard.get(shard - 1))
                 .boxed()
                 .toList();
         if (!restoredShards.isEmpty()) {
             restoredShards.forEach(shard -> cursor.setLastRead(shard, FeedEntry.getDefaultInstance()));
-            throw new Problem(
-                            409,
-                            "ledger_restored",
-                            "the hubs were restored from a backup that lacks entries which this cursor has read; cursor reads the hub entries of those shards again")
-                    .addMember("cursor", cursor.formatCursor());
+            throw cursor.createRestoreProblem(
+                    "the hubs were restored from a backup that lacks entries which this cursor has read; cursor reads the hub entries of those shards again");
         }
     }
 
@@ -111,8 +123,11 @@ record HubEntries(LedgerClient ledger) {
         };
     }
 
-    /** A restored ledger merges a count again, in another entry. A consumer must recognize it. */
+    /** A restored ledger repeats a count, an adjustment or an import in another entry. A consumer must recognize it. */
     private static String formatId(FeedEntry entry) {
+        if (entry.getContentHash() != 0) {
+            return "hub-" + Long.toHexString(entry.getContentHash());
+        }
         Adjustment adjustment = entry.getAdjustment();
         return adjustment.getCountId() == 0
                 ? "hub-" + entry.getId() + "-" + entry.getRecordedAtMs()

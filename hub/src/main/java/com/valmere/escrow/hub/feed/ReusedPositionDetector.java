@@ -4,7 +4,6 @@ import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.routing.LedgerClient;
 import com.valmere.escrow.hub.wire.StoreRebuild;
 import com.valmere.escrow.runtime.UnavailableException;
-import com.valmere.escrow.runtime.http.Problem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +35,8 @@ record ReusedPositionDetector(LedgerClient ledger, boolean allowsStale) {
                 reusingRebuilds.forEach(rebuild -> start.rewindPosition(
                         rebuild.getStore(), rebuild.getRestartPoint().getArchivedPosition()));
                 start.advanceRebuildTime(end.getRebuildTimeMs());
-                throw new Problem(
-                                409,
-                                "ledger_restored",
-                                "the hubs were restored from a backup, and a store has restarted at positions which this cursor has read; cursor reads those positions again")
-                        .addMember("cursor", start.formatCursor());
+                throw start.createRestoreProblem(
+                        "the hubs were restored from a backup, and a store has restarted at positions which this cursor has read; cursor reads those positions again");
             }
             if (allowsStale) {
                 requireKnownGenerations(start, end, rebuilds);

@@ -99,6 +99,8 @@ final class LedgerQueries {
                     result.setRebuilds(shard.rebuilds.createSummary());
                 }
             }
+            case LIST_RESTORES_AFTER_MS ->
+                result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));
             case LIST_MERGE_RECORDS ->
                 result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
             case GET_BRANCHES ->

@@ -284,6 +284,7 @@ final class Shard {
             records.actions.reviseBackedUpActions();
             if (settings.isAtLeast(FormatVersion.V3)) {
                 records.skipLostIds();
+                restores.recordMergedPositions();
             }
             sessions.getAll().stream().filter(Session::isLive).forEach(sessionCommands::expireSession);
         }

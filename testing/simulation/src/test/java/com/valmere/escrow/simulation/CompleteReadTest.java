@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A hub's answer that claims to be complete is complete, also after a repair or a prune. */
@@ -136,7 +135,6 @@ class CompleteReadTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void salesThatDifferOnlyInTheBusinessDateHaveDifferentIds() throws IOException {
         forkStore(() -> sellOnDate("2027-01-31"), () -> sellOnDate("2027-02-01"));
         salvageStore();
@@ -145,6 +143,57 @@ class CompleteReadTest extends SalvageFixture {
         assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=1").findValuesAsString("id"))
                 .hasSize(2)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void repeatedImportsKeepTheirIdsAfterARestore() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        Runnable importRows = () -> {
+            callHub(
+                    "POST",
+                    "/v1/imports/products",
+                    Map.of("rows", List.of(Map.of("sku", "tea", "name", "Tea", "unit", "each", "stock", 5))));
+            callHub("POST", "/v1/imports/accounts", Map.of("rows", List.of(Map.of("account", "77", "points", 5))));
+        };
+        importRows.run();
+        List<String> ids = readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id");
+
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+        importRows.run();
+
+        assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id"))
+                .doesNotHaveDuplicates()
+                .isEqualTo(ids);
+    }
+
+    @Test
+    void staleReadReportsAnEntryBeyondTheRestoredLedger() throws IOException {
+        Map<NodeId, SimulatedDisk> backups = createBackups(listHubNodes());
+        adjustItem("lost");
+        String cursor =
+                readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").get("cursor").asString();
+
+        restoreBackups(listHubNodes(), backups);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(client.awaitAnswer(Request.ofGet(HUB_NODES, "/v1/feed?consistency=stale&after=" + cursor))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    /** Release 0.2.0 has given out ids that omit it. */
+    @Test
+    void businessDateDoesNotChangeAnUnambiguousId() {
+        sellOnDate("2027-01-31");
+        lastSequence = 0;
+        postOperation(2, "/v1/sales", Map.of("lines", createLines(1)));
+        simulator.runFor(SETTLE_TIME_MS);
+
+        List<String> ids = readAt(ARCHIVE_NODE, "/v1/feed?sources=1-2").findValuesAsString("id");
+
+        assertThat(ids).hasSize(2);
+        assertThat(ids.getFirst().replace("store-1-", "store-2-")).isEqualTo(ids.getLast());
     }
 
     @Test

@@ -118,7 +118,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repeatedAdjustmentKeepsItsFeedId() throws IOException {
         adjustItem("shipment");
         List<String> ids = listHubFeedIds();
@@ -130,7 +129,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void staleFeedDeliversTheAdjustmentsOfTheRestoredLedger() throws IOException {
         adjustItem("lost");
         simulator.runFor(UPLOAD_TIME_MS);
@@ -147,7 +145,6 @@ class RestoreKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void feedDeliversASaleOfARolledBackStore() throws IOException {
         Map<NodeId, SimulatedDisk> storeBackups = createBackups(STORE_NODES);
         sellItems(1, 1);

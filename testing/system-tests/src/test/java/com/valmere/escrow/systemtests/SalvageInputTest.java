@@ -20,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage takes nothing from the wrong disk, and overwrites nothing that the hubs already have. */
 @ExtendWith(ChainExtension.class)
@@ -40,6 +41,17 @@ class SalvageInputTest {
                         ownDirectory,
                         chain.getCluster().getDirectory().readSecrets().giftCardSecret()))
                 .isFalse();
+    }
+
+    /** Release 0.2.0 writes no {@code chain-id}. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void directoryOfAnotherChainWithoutAChainIdIsRefused(TestChain chain, @TempDir Path directory) throws IOException {
+        RaftReplicaFactory.formatDisk(LocalDisk.open(directory), NodeId.ofStore(1, 1));
+
+        assertThat(chain.runCommand("store", "salvage", "--from", directory, "--dry-run")
+                        .exitCode())
+                .isEqualTo(1);
     }
 
     @Test

@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.ImportAccounts;
 import com.valmere.escrow.hub.wire.IntentOrigin;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Decision;
@@ -92,6 +93,7 @@ public final class Accounts {
     public CommandResult.Builder importAccounts(ImportAccounts command) {
         int appliedCount = 0;
         long totalPoints = 0;
+        Fingerprint rowHash = new Fingerprint();
         for (int row = 0; row < command.getKeysCount(); row++) {
             boolean exists = isRegistered(command.getKeys(row));
             Escrow account = registerKey(command.getKeys(row));
@@ -107,9 +109,11 @@ public final class Accounts {
                 refills.deferRefill(account.getKey(), homeStore);
             }
             appliedCount++;
+            rowHash.addLong(command.getKeys(row)).addLong(command.getPoints(row));
             totalPoints = Quantities.add(totalPoints, command.getPoints(row));
         }
-        records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints);
+        records.addImport(
+                FeedEntry.AppliedImport.Subject.SUBJECT_ACCOUNTS, appliedCount, totalPoints, rowHash.getValue());
         return Results.ofImport(command.getKeysCount(), appliedCount);
     }
 

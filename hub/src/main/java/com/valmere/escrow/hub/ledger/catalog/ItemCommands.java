@@ -19,6 +19,7 @@ import com.valmere.escrow.hub.wire.ImportItems;
 import com.valmere.escrow.hub.wire.ItemLabel;
 import com.valmere.escrow.hub.wire.PutItem;
 import com.valmere.escrow.hub.wire.Unit;
+import com.valmere.escrow.protocol.Fingerprint;
 import com.valmere.escrow.protocol.FormatVersion;
 
 /** The commands that create and edit items. */
@@ -52,6 +53,7 @@ public record ItemCommands(
         int updatedCount = 0;
         int differingCount = 0;
         long totalStock = 0;
+        Fingerprint rowHash = new Fingerprint();
         boolean updatesNames = command.getUpdatesNames() && !settings.isVersion1();
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
@@ -74,10 +76,12 @@ public record ItemCommands(
             }
             addImportedStock(item, row.getStock(), item.getIndex() >= firstNewIndex);
             appliedCount++;
+            rowHash.addText(row.getSku()).addLong(row.getStock());
             totalStock = Quantities.add(totalStock, row.getStock());
         }
         catalog.publishItems(firstNewIndex);
-        records.addImport(FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS, appliedCount, totalStock);
+        records.addImport(
+                FeedEntry.AppliedImport.Subject.SUBJECT_PRODUCTS, appliedCount, totalStock, rowHash.getValue());
         return Results.ofImport(command.getRowsCount() - updatedCount, appliedCount)
                 .setUpdatedCount(updatedCount)
                 .setDifferingCount(differingCount);

@@ -4,11 +4,14 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.recordfile.RecordFile;
 import com.valmere.escrow.hub.recordfile.RecordList;
+import com.valmere.escrow.hub.wire.Adjustment;
 import com.valmere.escrow.hub.wire.Compensation;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.FeedEntry;
 import com.valmere.escrow.hub.wire.LedgerDiscrepancy;
 import com.valmere.escrow.hub.wire.LedgerImage;
+import com.valmere.escrow.protocol.Fingerprint;
+import com.valmere.escrow.protocol.FormatVersion;
 
 /** The shard's permanent records: compensations, discrepancies, the feed, and the outbox. */
 public final class Records {
@@ -53,14 +56,30 @@ public final class Records {
     }
 
     public void addFeedEntry(FeedEntry.Builder entry) {
+        Adjustment adjustment = entry.getAdjustment();
+        if (!settings.isAtLeast(FormatVersion.V3)) {
+            entry.clearContentHash();
+        } else if (!adjustment.getIdempotencyKey().isEmpty()) {
+            entry.setContentHash(new Fingerprint()
+                    .addText(adjustment.getSku())
+                    .addText(adjustment.getIdempotencyKey())
+                    .addLong(adjustment.getQuantity())
+                    .getValue());
+        }
         feedEntries.add(entry.setId(ids.getId(feedEntries.getSize()))
                 .setRecordedAtMs(clock.getWallTimeMs())
                 .build());
     }
 
     public void addImport(FeedEntry.AppliedImport.Subject subject, int rowCount, long totalQuantity) {
+        addImport(subject, rowCount, totalQuantity, 0);
+    }
+
+    /** @param contentHash a hash of the applied rows, or 0 if one ledger can apply the same rows twice */
+    public void addImport(FeedEntry.AppliedImport.Subject subject, int rowCount, long totalQuantity, long contentHash) {
         if (rowCount > 0) {
             addFeedEntry(FeedEntry.newBuilder()
+                    .setContentHash(contentHash)
                     .setAppliedImport(FeedEntry.AppliedImport.newBuilder()
                             .setSubject(subject)
                             .setRowCount(rowCount)

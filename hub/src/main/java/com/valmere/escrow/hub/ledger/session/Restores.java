@@ -6,9 +6,12 @@ import com.valmere.escrow.hub.wire.ActionProgress.State;
 import com.valmere.escrow.hub.wire.ExternalAction;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.RestoreImage;
+import com.valmere.escrow.hub.wire.RestorePositions;
 import com.valmere.escrow.hub.wire.SessionEpoch;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -31,6 +34,7 @@ public final class Restores {
     /** The first epoch since the restore of each store, or {@link #REPLAYING}. */
     private final SortedMap<Integer, Long> firstEpochByStore = new TreeMap<>();
 
+    private final List<RestorePositions> restorePositions = new ArrayList<>();
     private long recordedAtMs;
     private long backupTimeMs;
     private long endActionId;
@@ -63,6 +67,21 @@ public final class Restores {
         recordedAtMs = clock.getWallTimeMs();
         endActionId = nextActionId;
         firstEpochByStore.clear();
+    }
+
+    /** Remembers the backup's positions. A store that was rolled back too can reuse the later ones. */
+    public void recordMergedPositions() {
+        RestorePositions.Builder restore = RestorePositions.newBuilder().setRecordedAtMs(recordedAtMs);
+        for (Session session : sessions.getAll()) {
+            restore.getPositionsBuilder().addStores(session.getStore()).addPositions(session.getMergedPosition());
+        }
+        restorePositions.add(restore.build());
+    }
+
+    public List<RestorePositions> listRestoresAfter(long timeMs) {
+        return restorePositions.stream()
+                .filter(restore -> restore.getRecordedAtMs() > timeMs)
+                .toList();
     }
 
     /** Covers hubs whose disks were all rolled back in place, which no node can detect. */
@@ -167,6 +186,7 @@ public final class Restores {
                     .setRecordedAtMs(recordedAtMs)
                     .setBackupTimeMs(backupTimeMs)
                     .setIsBackupVersion1(isBackupVersion1)
+                    .addAllRestores(restorePositions)
                     .setEndActionId(endActionId);
             firstEpochByStore.forEach((store, epoch) -> restore.addFirstEpochs(
                     SessionEpoch.newBuilder().setStore(store).setEpoch(epoch)));
@@ -178,6 +198,7 @@ public final class Restores {
         recordedAtMs = restore.getRecordedAtMs();
         backupTimeMs = restore.getBackupTimeMs();
         endActionId = restore.getEndActionId();
+        restorePositions.addAll(restore.getRestoresList());
         isBackupVersion1 = restore.getIsBackupVersion1();
         restore.getFirstEpochsList().forEach(first -> firstEpochByStore.put(first.getStore(), first.getEpoch()));
     }
