@@ -8,9 +8,11 @@ the history had both signups, and `/v1/discrepancies` had no `duplicate_signup`.
 **Cause.** A salvage counts an undecided signup as accepted, because its till may hold an acceptance. A shard lists the duplicate if it
 knows which store created the account, but it recorded that only after a restore.
 
-**Fix.** From format version 3 on, a shard records the store of every signup. The history still has both operations. An account that was
-imported, or signed up before version 3 without a restore, has no such record.
+**Fix.** From format version 3 on, a shard records the store of every signup. The history still has both operations. The duplicate of an
+imported account is listed with one store. An account that was signed up before version 3 without a restore has no record, so its own
+replayed signup looks like a duplicate, and neither is listed.
 
 **Cost.** One entry in the record file for each signup.
 
-**Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed`.
+**Test.** `RepairCompletionTest.undecidedSignupOfAnAccountThatAnotherStoreCreatedIsListed` and
+`RepairKnownIssuesTest.undecidedSignupOfAnImportedAccountIsRefusedOrListed`.

@@ -45,7 +45,7 @@ sealed interface Discrepancy {
         return new DuplicateSignup(
                 "duplicate_signup",
                 Keys.formatAccount(signup.getKey()),
-                List.of(store, signup.getOtherStore()),
+                signup.getOtherStore() == 0 ? List.of(store) : List.of(store, signup.getOtherStore()),
                 recordedAt);
     }
 
@@ -54,7 +54,7 @@ sealed interface Discrepancy {
             String kind, int store, String sku, long quantity, long afterPosition, long lastPosition, String recordedAt)
             implements Discrepancy {}
 
-    /** Of {@code stores}, the first signed the account up before a restore of the hubs, and the second after it. */
+    /** Of {@code stores}, the first signed the account up before a restore of the hubs, and the second after it. An imported account has no second. */
     record DuplicateSignup(String kind, String account, List<Integer> stores, String recordedAt)
             implements Discrepancy {}
 

@@ -61,7 +61,6 @@ class RepairKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void undecidedSignupOfAnImportedAccountIsRefusedOrListed() throws IOException {
         SimulatedNetwork.Cut cut = cutStore();
         client.send(createWrite(1, "/v1/accounts", Map.of("account", "99")), _ -> {});

@@ -26,6 +26,7 @@ import com.valmere.escrow.protocol.wire.Decision;
 import com.valmere.escrow.protocol.wire.Directive;
 import com.valmere.escrow.protocol.wire.Intent;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Creates accounts and gift cards, and announces changes of roaming allowances. */
 public final class Accounts {
@@ -144,12 +145,23 @@ public final class Accounts {
      */
     public void replayIntent(Intent intent, Session session) {
         long key = intent.getKey();
-        IntentOrigin origin = createIfAbsent(intent, session) ? null : origins.find(Long.toString(key));
+        IntentOrigin origin = createIfAbsent(intent, session) ? null : findOrigin(key);
         if (origin != null && origin.getStore() != session.getStore()) {
             records.addDiscrepancy(LedgerDiscrepancy.newBuilder()
                     .setStore(session.getStore())
                     .setDuplicateIntent(DuplicateIntent.newBuilder().setKey(key).setOtherStore(origin.getStore())));
         }
+    }
+
+    /** Returns the origin of the registered {@code key}. That of an imported account has the store 0. */
+    private @Nullable IntentOrigin findOrigin(long key) {
+        IntentOrigin origin = origins.find(Long.toString(key));
+        return origin == null
+                        && settings.isAtLeast(FormatVersion.V3)
+                        && Keys.isAccount(key)
+                        && table.get(key).hasFlag(Escrow.Flag.IMPORTED)
+                ? IntentOrigin.getDefaultInstance()
+                : origin;
     }
 
     /** Creates the intent's account or gift card, and returns false if it exists. */
