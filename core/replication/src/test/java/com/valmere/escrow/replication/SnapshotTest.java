@@ -3,6 +3,7 @@ package com.valmere.escrow.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.replication.TestGroup.Member;
+import com.valmere.escrow.replication.io.Directories;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.simulator.LinkConditions;
 import com.valmere.escrow.simulator.NodeHaltedException;
@@ -14,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotTest {
     private static final int SNAPSHOT_INTERVAL = 20;
@@ -79,6 +81,24 @@ class SnapshotTest {
         group.awaitConvergence();
 
         assertThat(transferredBytes).isBetween(1L, 10L * LARGE_COMMAND_BYTES);
+    }
+
+    @Test
+    void lostBlocksDoNotDelayTheTransferAfterTheHeal() {
+        commitSlowly(3 * SNAPSHOT_INTERVAL, LARGE_COMMAND_BYTES);
+        follower.host.crash();
+        follower.host.wipeDisk();
+        var blockLoss = group.simulator
+                .getNetwork()
+                .addFilter((_, _, channel, payload) ->
+                        channel != Channel.SNAPSHOT || payload.size() < LARGE_COMMAND_BYTES);
+        follower.start();
+        group.simulator.runFor(400_000);
+        assertThat(follower.isReady()).isFalse();
+
+        blockLoss.heal();
+
+        assertThat(group.simulator.tryRunUntil(follower::isReady, 15_000)).isTrue();
     }
 
     @Test
@@ -195,6 +215,18 @@ class SnapshotTest {
 
         assertThat(follower.isReady()).isTrue();
         assertThat(follower.stateMachine.readFile()).isEqualTo(leader.stateMachine.readFile());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot() throws IOException {
+        damageBothPeersSnapshots();
+        group.getOthers(leader).getLast().host.crash();
+        Directories.deleteFiles(follower.getDisk().openDirectory(Replica.STATE_DIRECTORY), _ -> true);
+        follower.start();
+        follower.stateMachine.verifiesFile = true;
+
+        assertThat(group.simulator.tryRunUntil(follower::isReady, 100_000)).isTrue();
     }
 
     @Test

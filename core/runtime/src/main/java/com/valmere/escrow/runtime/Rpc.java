@@ -11,6 +11,8 @@ import java.util.function.BiFunction;
 
 /** Both ends of a request-response protocol on one {@link Channel}. Confined to the node's event loop. */
 public final class Rpc<Q extends MessageLite, R extends MessageLite> {
+    private static final long PROBE_INTERVAL_MS = 5_000;
+
     private record PendingCall<R>(NodeId server, CompletableFuture<R> response, EventLoop.Timer timeout) {}
 
     private final NodeContext context;
@@ -50,6 +52,47 @@ public final class Rpc<Q extends MessageLite, R extends MessageLite> {
         pendingCalls.put(callId, new PendingCall<>(server, response, timeout));
         send(server, RpcEnvelope.newBuilder().setCallId(callId).setRequest(request.toByteString()));
         return response;
+    }
+
+    /**
+     * Like {@link #call}, but detects a lost request or response before a long {@code timeoutMs} ends. It sends {@code probe}
+     * periodically, and fails once one is answered first: a response that is only slow precedes that answer on its connection.
+     *
+     * @param probe a request that has no effect, and a small response
+     */
+    public CompletableFuture<R> callWithProbes(NodeId server, Q request, Q probe, long timeoutMs) {
+        long callId = nextCallId;
+        CompletableFuture<R> response = call(server, request, timeoutMs);
+        if (timeoutMs > PROBE_INTERVAL_MS) {
+            scheduleProbe(server, callId, probe);
+        }
+        return response;
+    }
+
+    private void scheduleProbe(NodeId server, long callId, Q probe) {
+        context.loop().schedule(PROBE_INTERVAL_MS, () -> {
+            if (!pendingCalls.containsKey(callId)) {
+                return;
+            }
+            long deadlineMs = context.loop().getMonotonicTimeMs() + PROBE_INTERVAL_MS;
+            // An error response is an answer too. The longer timeout distinguishes it from no response.
+            call(server, probe, 2 * PROBE_INTERVAL_MS).whenComplete((_, _) -> {
+                if (context.loop().getMonotonicTimeMs() < deadlineMs) {
+                    failLostCall(callId);
+                }
+            });
+            scheduleProbe(server, callId, probe);
+        });
+    }
+
+    private void failLostCall(long callId) {
+        PendingCall<R> call = pendingCalls.remove(callId);
+        if (call != null) {
+            call.timeout().cancel();
+            call.response()
+                    .completeExceptionally(
+                            new UnavailableException(call.server() + " answered a later probe, but not the request"));
+        }
     }
 
     private void handleMessage(NodeId sender, ByteString payload) throws InvalidProtocolBufferException {

@@ -20,6 +20,9 @@ final class SnapshotSource {
     /** A manifest request also times out while the peer is down, so this bounds the delay after its restart. */
     private static final long MAX_MANIFEST_TIMEOUT_MS = 40_000;
 
+    /** A block needs this long at 3.5 kbit/s. */
+    private static final long MAX_BLOCK_TIMEOUT_MS = 600_000;
+
     /** A slower response shrinks the window, because the blocks delay every other message of the connection. */
     private static final long MAX_BLOCK_LATENCY_MS = 1_000;
 
@@ -66,7 +69,8 @@ final class SnapshotSource {
 
     CompletableFuture<ByteString> fetchBlock(SnapshotRequest.Block block) {
         long startTimeMs = loop.getMonotonicTimeMs();
-        return rpc.call(peer, SnapshotRequest.newBuilder().setBlock(block).build(), blockTimeoutMs)
+        return rpc.callWithProbes(
+                        peer, SnapshotRequest.newBuilder().setBlock(block).build(), KEEPALIVE_REQUEST, blockTimeoutMs)
                 .whenComplete((_, _) -> recordBlockLatency(loop.getMonotonicTimeMs() - startTimeMs))
                 .thenApply(SnapshotResponse::getBlock);
     }
@@ -82,7 +86,7 @@ final class SnapshotSource {
     }
 
     private void recordBlockLatency(long latencyMs) {
-        blockTimeoutMs = Math.max(blockTimeoutMs, 2 * latencyMs);
+        blockTimeoutMs = Math.clamp(2 * latencyMs, blockTimeoutMs, MAX_BLOCK_TIMEOUT_MS);
         windowBlocks = latencyMs > MAX_BLOCK_LATENCY_MS
                 ? Math.max(windowBlocks / 2, 1)
                 : Math.min(windowBlocks + 1, MAX_WINDOW_BLOCKS);

@@ -101,7 +101,15 @@ final class FetchWindow {
         // A first chunk may be short, or be sent late because its block has to be encoded.
         burstBytes = precedingBytes + (request.fetch().getOffset() == 0 ? 0 : request.expectedSizeBytes());
         long timeoutMs = Math.max(BASE_TIMEOUT_MS + 3 * lastRoundTripMs, backoffMsByFetch.getLong(request.fetch()));
-        rpc.call(source, ArchiveRequest.newBuilder().setFetch(request.fetch()).build(), timeoutMs)
+        // The probe asks for 0 bytes of the same block, so it also waits for a source that is slow to read it.
+        ArchiveRequest probe = ArchiveRequest.newBuilder()
+                .setFetch(request.fetch().toBuilder().setMaxSizeBytes(0))
+                .build();
+        rpc.callWithProbes(
+                        source,
+                        ArchiveRequest.newBuilder().setFetch(request.fetch()).build(),
+                        probe,
+                        timeoutMs)
                 .whenComplete((response, failure) -> {
                     inFlightBytes -= request.expectedSizeBytes();
                     long elapsedMs = loop.getMonotonicTimeMs() - sendTimeMs;

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveReplicationTest {
     private static final long COMPACTION_WAIT_MS = 130_000;
@@ -248,7 +247,6 @@ class ArchiveReplicationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void fetchesThatResetsLostDoNotDelayTheTransferAfterTheHeal() {
         getNetwork()
                 .setConditions((sender, recipient) -> sender.replica() != 3 && recipient.replica() == 3
