@@ -1,7 +1,6 @@
 package com.valmere.escrow.protocol.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -18,14 +17,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockTest {
     private static final int STORE = 7;
@@ -114,25 +111,6 @@ class BlockTest {
             assertThat(block.getHeader().getIsFull()).isEqualTo(position < lastPosition);
         }
         assertThat(position).isEqualTo(lastPosition);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void historyOfManyTillNamesCanBePruned() {
-        Random random = new Random(1);
-        BlockHeader.Builder header = BlockHeader.newBuilder().setStore(1);
-        for (int i = 0; i < 190_000; i++) {
-            byte[] name = new byte[48];
-            random.nextBytes(name);
-            header.addTillsBuilder()
-                    .setTill(Base64.getEncoder().encodeToString(name))
-                    .setMinSequence(1)
-                    .setMaxSequence(1);
-        }
-
-        assertThatNoException()
-                .isThrownBy(
-                        () -> BlockEncoder.createPrunedBlock(0, 190_000, List.of(header.build()), new IdentitySet()));
     }
 
     @Test

@@ -48,6 +48,9 @@ public final class ArchiveStorage {
     private static final int MAX_CONCURRENT_COMPACTIONS = 2;
     private static final int MAX_CONCURRENT_WRITES = 4;
 
+    /** A pruned block names each till of these headers twice. The last third is for the holes in their sequences. */
+    private static final int MAX_PRUNED_HEADERS_SIZE_BYTES = Block.MAX_SIZE_BYTES / 3;
+
     private interface BlockReader<T> {
         T readFile(int store, long afterPosition) throws IOException;
     }
@@ -194,7 +197,7 @@ public final class ArchiveStorage {
                 .contains(extent);
     }
 
-    /** Replaces the files that end at or before {@code checkpointPosition} with one pruned block. */
+    /** Replaces the files that end at or before {@code checkpointPosition} with pruned blocks: one, unless they have very many tills. */
     public CompletableFuture<Void> pruneHistory(int store, long checkpointPosition) {
         StoreHistory history = getHistory(store);
         return history.getFileWrites().submit(() -> {
@@ -203,16 +206,40 @@ public final class ArchiveStorage {
                 return CompletableFuture.completedFuture(null);
             }
             long position = oldFiles.getLast().lastPosition();
-            return replaceFiles(
-                            history,
-                            oldFiles,
-                            () -> BlockEncoder.createPrunedBlock(
-                                    0,
-                                    position,
-                                    readHeaders(oldFiles),
-                                    ArchivedIdentities.readIdentities(this, oldFiles)))
+            return loop.runInBackground(() -> partitionFiles(oldFiles))
+                    .thenCompose(runs -> {
+                        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+                        for (List<Extent> run : runs) {
+                            result = result.thenCompose(_ -> replaceFiles(history, run, () -> createPrunedBlock(run)));
+                        }
+                        return result;
+                    })
                     .thenRun(() -> history.markPruned(position));
         });
+    }
+
+    /** Splits {@code oldFiles} into consecutive runs whose tills fit one pruned block. Blocking. */
+    private List<List<Extent>> partitionFiles(List<Extent> oldFiles) throws IOException {
+        List<List<Extent>> runs = new ArrayList<>();
+        long runSizeBytes = 0;
+        for (Extent file : oldFiles) {
+            int sizeBytes = readHeader(file).getSerializedSize();
+            if (runs.isEmpty() || runSizeBytes + sizeBytes > MAX_PRUNED_HEADERS_SIZE_BYTES) {
+                runs.add(new ArrayList<>());
+                runSizeBytes = 0;
+            }
+            runs.getLast().add(file);
+            runSizeBytes += sizeBytes;
+        }
+        return runs;
+    }
+
+    private Block createPrunedBlock(List<Extent> run) throws IOException {
+        return BlockEncoder.createPrunedBlock(
+                run.getFirst().afterPosition(),
+                run.getLast().lastPosition(),
+                readHeaders(run),
+                ArchivedIdentities.readIdentities(this, run));
     }
 
     public long getCheckpointPosition(int store) {
