@@ -150,7 +150,7 @@ final class HostCommand {
     static final class Format extends HostSubcommand {
         @Override
         void handleNodes(List<NodePlacement> nodes) throws IOException {
-            openProcesses().formatNodes(nodes);
+            openProcesses().formatUnverifiedNodes(nodes);
             printResult("Formatted", nodes);
         }
     }

@@ -24,6 +24,15 @@ public final class DataDirectories {
 
     /** Makes a node that has never run a founding member of its group. Fails unless its data directory is empty. */
     public static void formatDirectory(Path configFile) throws IOException {
+        formatEmptyDirectory(configFile, RaftReplicaFactory::formatDisk);
+    }
+
+    /** Like {@link #formatDirectory}, if the node's peers may have run: see {@link RaftReplicaFactory#formatUnverifiedDisk}. */
+    public static void formatUnverifiedDirectory(Path configFile) throws IOException {
+        formatEmptyDirectory(configFile, RaftReplicaFactory::formatUnverifiedDisk);
+    }
+
+    private static void formatEmptyDirectory(Path configFile, TrustWriter trustWriter) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         Path directory = Path.of(config.dataDirectory());
         try (var _ = new DataDirectoryLock(directory);
@@ -33,7 +42,7 @@ public final class DataDirectories {
                     entry -> !entry.endsWith(DataDirectoryLock.FILE_NAME) && !entry.endsWith("lost+found"))) {
                 throw new IOException("cannot format " + config.id() + ": " + directory + " is not empty");
             }
-            RaftReplicaFactory.formatDisk(LocalDisk.open(directory), config.id());
+            trustWriter.markTrusted(LocalDisk.open(directory), config.id());
         }
     }
 

@@ -15,6 +15,7 @@ import com.valmere.escrow.node.NodeMain;
 import com.valmere.escrow.runtime.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,10 @@ public final class NodeProcesses {
                     (NodePlacement node) -> node.id().role() == NodeId.Role.STORE)
             .thenComparingInt(node -> node.id().group());
 
+    private interface DirectoryFormatter {
+        void formatDirectory(Path configFile) throws IOException;
+    }
+
     private final DeploymentDirectory directory;
 
     public NodeProcesses(DeploymentDirectory directory) throws IOException {
@@ -47,9 +52,18 @@ public final class NodeProcesses {
 
     /** Creates the data directories of nodes that have never run. */
     public void formatNodes(List<NodePlacement> nodes) {
+        formatDirectories(nodes, DataDirectories::formatDirectory);
+    }
+
+    /** Like {@link #formatNodes(List)}, for nodes that may replace earlier ones. None votes before both of its peers answer. */
+    public void formatUnverifiedNodes(List<NodePlacement> nodes) {
+        formatDirectories(nodes, DataDirectories::formatUnverifiedDirectory);
+    }
+
+    private void formatDirectories(List<NodePlacement> nodes, DirectoryFormatter formatter) {
         ParallelTasks.runAll(nodes, PARALLEL_TASK_COUNT, node -> {
             try {
-                DataDirectories.formatDirectory(directory.getConfigFile(node.id()));
+                formatter.formatDirectory(directory.getConfigFile(node.id()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RejoinGateTest {
     private static final long OBSERVATION_TIME_MS = 20_000;
@@ -209,7 +208,6 @@ class RejoinGateTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aFormattedReplacementDoesNotVoteForANodeThatNeverRan() throws IOException {
         c.host.crash();
         c.host.wipeDisk();
@@ -218,12 +216,41 @@ class RejoinGateTest {
         a.host.crash();
         b.host.crash();
         b.host.wipeDisk();
-        RaftReplicaFactory.formatDisk(b.getDisk(), b.getId());
+        RaftReplicaFactory.formatUnverifiedDisk(b.getDisk(), b.getId());
 
         b.start();
         c.start();
 
         assertNoLeaderIsElected();
+    }
+
+    @Test
+    void aFormattedReplacementCatchesUpFromItsPeers() throws IOException {
+        group.commitCommands(3);
+        b.host.crash();
+        b.host.wipeDisk();
+        RaftReplicaFactory.formatUnverifiedDisk(b.getDisk(), b.getId());
+
+        b.start();
+
+        group.awaitConvergence();
+        assertThat(b.stateMachine.ids).hasSize(3);
+    }
+
+    @Test
+    void separatelyFormattedNodesFormAGroupOnceAllThreeRun() throws IOException {
+        TestGroup newGroup = new TestGroup(2, RaftSettings.STORE);
+        for (Member member : newGroup.members) {
+            member.host.wipeDisk();
+            RaftReplicaFactory.formatUnverifiedDisk(member.getDisk(), member.getId());
+            assertThat(newGroup.simulator.tryRunUntil(
+                            () -> newGroup.findLeader().isPresent(), OBSERVATION_TIME_MS))
+                    .isFalse();
+            member.start();
+        }
+
+        newGroup.commitCommands(1);
+        newGroup.awaitConvergence();
     }
 
     @Test

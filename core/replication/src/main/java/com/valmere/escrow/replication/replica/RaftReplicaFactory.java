@@ -38,6 +38,15 @@ public final class RaftReplicaFactory implements Replica.Factory {
     }
 
     /**
+     * Like {@link #formatDisk}, for a caller that does not format the whole group, and so cannot know that it is new. The node
+     * votes only once both peers have confirmed that, or once it has caught up from them.
+     */
+    public static void formatUnverifiedDisk(Disk disk, NodeId id) throws IOException {
+        formatDisk(disk, id);
+        new DiskTrust(disk, id).revokeTrust();
+    }
+
+    /**
      * Lets a stopped node vote with the data directory that it has, even a copy. This is for an operator who moves or
      * restores a whole group. Commands that were acknowledged after the copy was made may be lost.
      */
