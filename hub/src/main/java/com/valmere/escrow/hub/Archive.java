@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Runs the {@link ArchiveService} on an event loop of its own, so that transfers, scans and audits cannot delay a borrow.
@@ -55,6 +56,11 @@ public final class Archive {
                         archiveLoop,
                         ledgerLoop,
                         () -> handler.prepareHandler(request).handleRequest(request))));
+    }
+
+    /** Fails this node's part of an audit if {@code precondition}, which runs on the ledger's loop, fails. */
+    void setAuditPrecondition(Supplier<CompletableFuture<Void>> precondition) {
+        service.setAuditPrecondition(() -> Futures.callOnLoop(ledgerLoop, archiveLoop, precondition));
     }
 
     void trackRefill(Replica<?> replica) {

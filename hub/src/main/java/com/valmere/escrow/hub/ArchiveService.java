@@ -33,6 +33,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One hub node's part of the archive: the history of the stores whose home shard is the node's, and the history API
@@ -87,6 +88,11 @@ final class ArchiveService {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the archive of " + context.id(), e);
         }
+    }
+
+    /** Thread-safe. */
+    void setAuditPrecondition(Supplier<CompletableFuture<Void>> precondition) {
+        auditWorker.setPrecondition(precondition);
     }
 
     void registerRoutes(Routes routes) {

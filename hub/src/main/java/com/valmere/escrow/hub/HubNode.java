@@ -69,6 +69,7 @@ public final class HubNode implements Node {
         Executor archiveExecutor = archiveContext.equals(context) ? Runnable::run : archiveContext.loop();
         this.archive = new Archive(archiveContext, archiveExecutor, context.loop(), router, ledger);
         archive.trackRefill(replica);
+        archive.setAuditPrecondition(() -> LostChanges.requireNoLostChanges(replica));
 
         gatewayContext.loop().execute(() -> Gateway.start(gatewayContext, leaders::getLeader));
         BalanceReads.serveRequests(context, router);

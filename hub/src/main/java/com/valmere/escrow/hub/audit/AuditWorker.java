@@ -6,7 +6,10 @@ import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Keeps this node's {@link AuditSession}s, and answers their coordinators' polls. Confined to the event loop. */
 public final class AuditWorker {
@@ -20,12 +23,19 @@ public final class AuditWorker {
     private final AuditSession.Resources resources;
     private final NodeContext context;
     private final Long2ObjectLinkedOpenHashMap<AuditSession> sessions = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Long, CompletableFuture<Void>> preconditionResultById = new HashMap<>();
     private final Long2LongOpenHashMap pollTimeMsById = new Long2LongOpenHashMap();
+    private volatile Supplier<CompletableFuture<Void>> precondition = () -> CompletableFuture.completedFuture(null);
 
     public AuditWorker(AuditSession.Resources resources) {
         this.resources = resources;
         this.context = resources.context();
         context.loop().scheduleRepeatedly(IDLE_TIMEOUT_MS, this::closeIdleSessions);
+    }
+
+    /** Sets a check whose failure becomes the error of each new session. Thread-safe. */
+    public void setPrecondition(Supplier<CompletableFuture<Void>> precondition) {
+        this.precondition = precondition;
     }
 
     public CompletableFuture<AuditResponse> handleRequest(AuditRequest request) {
@@ -46,7 +56,12 @@ public final class AuditWorker {
             closeSession(id);
         }
         AuditResponse running = AuditResponse.newBuilder().setIsRunning(true).build();
-        return Futures.awaitOrElse(context.loop(), session.runStep(request), POLL_DURATION_MS, running)
+        CompletableFuture<AuditResponse> step = session.runStep(request);
+        if (request.hasCapture()) {
+            step = step.thenCombine(
+                    preconditionResultById.computeIfAbsent(id, _ -> precondition.get()), (response, _) -> response);
+        }
+        return Futures.awaitOrElse(context.loop(), step, POLL_DURATION_MS, running)
                 .exceptionally(failure -> createError(Futures.describeFailure(failure)));
     }
 
@@ -65,6 +80,7 @@ public final class AuditWorker {
 
     private void closeSession(long id) {
         pollTimeMsById.remove(id);
+        preconditionResultById.remove(id);
         sessions.remove(id).close();
     }
 }

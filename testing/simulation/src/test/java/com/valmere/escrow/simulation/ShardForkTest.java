@@ -2,9 +2,11 @@ package com.valmere.escrow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.replication.gate.PreservedDirectories;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedDisk;
 import com.valmere.escrow.simulator.SimulatedHost;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,27 @@ class ShardForkTest extends SalvageFixture {
         });
 
         assertAdjustmentSurvives();
+    }
+
+    @Test
+    void theAuditNamesOnlyTheLostAdjustmentUntilItsBranchIsDeleted() throws IOException {
+        forkShards(() -> {
+            adjustItem("shipment");
+            simulator.runFor(2_000);
+        });
+
+        assertThat(runAudit("").toString())
+                .containsOnlyOnce("an adjustment of item")
+                .contains("its shard has forked", "an adjustment of item apple by 1 with key shipment")
+                .doesNotContain("an import", "a change of item", "cannot be listed");
+
+        for (SimulatedHost host : listHosts(1)) {
+            PreservedDirectories directories = new PreservedDirectories(host.getDisk());
+            for (String name : directories.listNames()) {
+                directories.deleteDirectory(name);
+            }
+        }
+        assertCleanAudit();
     }
 
     private void assertAdjustmentSurvives() {
