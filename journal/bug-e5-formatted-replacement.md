@@ -11,9 +11,12 @@ follower, and 10 of 10 acknowledged sales were missing until a salvage.
 would not do: a first leader whose entry reached nobody would close both peers for ever. Asking the peers in `host format`
 would not do either, because they were down.
 
-**Remaining.** A candidate that has itself never committed anything, or runs 0.1.0, cannot reveal the group's history.
+**Second fix.** A candidate that has never committed, or runs 0.1.0, cannot reveal the group's history, and two such nodes cannot be
+told from a new group. So `host format` now leaves the gate closed. It opens once both peers report that they are new too, or once
+the node has caught up from them. The commands of a local cluster format whole groups, and still open the gate.
 
-**Cost.** If a group has only ever run on two nodes and loses one, the third cannot take its place until that node returns
-or the survivor is promoted. That state cannot be told from this bug's.
+**Cost.** A new group starts only once all three nodes are formatted and run. If a group has only ever run on two nodes and loses
+one, the third cannot take its place until that node returns or the survivor is promoted.
 
-**Test.** `RejoinGateTest.aFormattedReplacementDoesNotVoteForALaggingNode`.
+**Tests.** `RejoinGateTest`: `aFormattedReplacementDoesNotVoteForALaggingNode`, `aFormattedReplacementDoesNotVoteForANodeThatNeverRan`
+and `separatelyFormattedNodesFormAGroupOnceAllThreeRun`.

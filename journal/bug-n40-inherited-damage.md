@@ -18,3 +18,5 @@ an accepted file is found only when it is read.
 
 **Tests.** `SnapshotTest.acceptsDamageThatBothPeersHaveIfTheNodeHasNoCopy` and
 `keepsAnIntactCopyAlthoughBothPeersHaveTheSameDamage`.
+`rejoinsAlthoughTheOnlyRunningPeerHasADamagedSnapshot` is expected to fail. Accepting that snapshot would copy the damage
+although the absent peer may be intact, as in E1, so the node still refuses it.
