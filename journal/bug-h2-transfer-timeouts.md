@@ -18,3 +18,6 @@ the next attempt by up to 4 s.
 **Still open.** With real processes at 32 kbit/s, a store with 400 sales had not reconnected 150 s after a heal, with all
 four fixes. Its log shows that its connections keep stalling. The likely cause, not confirmed, is that its connections to
 the three hubs share the link's queue, so that a ping waits longer than the fixed 600 ms of `StallDetector`.
+
+**Attempt.** With a stall timeout of 12 s on store links, that store reconnected and its 400 sales were merged. But its session
+expired again, and nothing was archived in 150 s. The change would also delay the redial after every cut, and was not kept.
