@@ -9,9 +9,10 @@ one that had oversold.
 
 **Fix.** From format version 3, a store's credits lower its claim, at most to 0.
 
-Still gross: a voided redemption from the roaming allowance, and the spending that a rebuild merges. A rebuild stages
-its spending as an overdraft with an equal credit, which looks the same as such a void.
-
 **Cost.** A delivery also lowers its store's share of an overrun. The total does not change.
 
 **Test.** `SettlementTest.aStoreThatVoidedItsSaleIsNotCompensatedForAnotherStoresOverrun`.
+
+**Roaming redemptions and rebuilds.** A rebuild stages its spending as an overdraft with an equal credit, like a voided roaming
+redemption, so both stayed gross. The staged report covers no position, which now distinguishes it, and it holds net debits.
+Test: `aStoreThatVoidedItsRoamingRedemptionIsNotCompensatedForAnotherStoresOverrun`. The rebuild's net debits have no directed test.

@@ -11,7 +11,6 @@ import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.SessionMode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overruns, compensations, debt and negative adjustments. */
 class SettlementTest {
@@ -58,7 +57,6 @@ class SettlementTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aStoreThatVoidedItsRoamingRedemptionIsNotCompensatedForAnotherStoresOverrun() {
         long account = Keys.ofAccount("42");
         chain.importAccount(account, 500, 1);

@@ -23,7 +23,6 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void countCorrectedAfterASaleKeepsTheUnlocatedStock() {
         countItem(1, "apple", 12_000);
         sellItems(1, 1);

@@ -27,7 +27,10 @@ import com.valmere.escrow.protocol.wire.Borrow;
 import com.valmere.escrow.protocol.wire.KeySums;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.protocol.wire.SupplierCharge;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,8 +123,9 @@ public record ReportMerger(
         finalReport.getIntentsList().forEach(intent -> accounts.replayIntent(intent, session));
         session.getReportCursor().stageReport(finalReport);
         List<Report> reports = session.takeStagedReports();
+        SumApplier applier = new SumApplier(parts, session, true);
         for (Report report : reports) {
-            new SumApplier(parts, session, true).applyWithoutGrants(report.getSums());
+            applier.applyWithoutGrants(report.getSums(), isDeferredClaim(report));
             report.getSupplierChargesList().stream()
                     .filter(charge -> !records.actions.hasVersion1Charge(session.getStore(), charge.getPosition()))
                     .forEach(charge -> addCharge(session, charge));
@@ -132,7 +136,7 @@ public record ReportMerger(
                     .dropSlices(session, true)
                     .forEach(key -> parts.refills().deferRefill(key, session));
         }
-        stageOverdrafts(session, reports);
+        stageOverdrafts(session, sumDebits(reports, applier));
         if (session.isRetired()) {
             // No new store will send the report that opens the claims.
             mergeStagedReports(session, Report.newBuilder().setEpoch(epoch).build());
@@ -140,26 +144,44 @@ public record ReportMerger(
         return defect;
     }
 
+    /** Returns the spending of {@code reports} by key. From format version 3, later credits lower it, at most to 0. */
+    private Long2LongMap sumDebits(List<Report> reports, SumApplier applier) {
+        Long2LongMap debitsByKey = new Long2LongOpenHashMap();
+        LongLongBiConsumer addDebit =
+                (key, debit) -> debitsByKey.put(key, Math.max(0, Quantities.add(debitsByKey.get(key), debit)));
+        if (parts.counts().settings().isAtLeast(FormatVersion.V3)) {
+            applier.forEachDebit(addDebit);
+        } else {
+            reports.forEach(report -> KeySumsReader.forEach(
+                    report.getSums(), sum -> addDebit.accept(sum.key, Quantities.add(sum.spent, sum.overdraft))));
+        }
+        return debitsByKey;
+    }
+
     /**
-     * Defers the claims for {@code reports} to the new store's first report, by staging each overdrawn key's spending as
+     * Defers the claims for {@code debitsByKey} to the new store's first report, by staging each overdrawn key's spending as
      * an overdraft with an equal credit. Other stores that are rebuilt meanwhile may bring the missing credits.
      */
-    private void stageOverdrafts(Session session, List<Report> reports) {
+    private void stageOverdrafts(Session session, Long2LongMap debitsByKey) {
         KeySumsBuilder overdrafts = new KeySumsBuilder();
-        reports.forEach(report -> KeySumsReader.forEach(report.getSums(), sum -> {
-            long debits = Quantities.add(sum.spent, sum.overdraft);
-            if (debits > 0 && table.get(sum.key).getPool() < 0) {
-                overdrafts.addOverdraft(sum.key, debits);
-                overdrafts.addCredited(sum.key, debits);
-                overdrafts.addUnsold(sum.key, Keys.isItem(sum.key) ? debits : 0);
+        debitsByKey.forEach((key, debits) -> {
+            if (debits > 0 && table.get(key).getPool() < 0) {
+                overdrafts.addOverdraft(key, debits);
+                overdrafts.addCredited(key, debits);
+                overdrafts.addUnsold(key, Keys.isItem(key) ? debits : 0);
             }
-        }));
+        });
         session.getReportCursor()
                 .stageReport(Report.newBuilder()
                         .setStartPosition(session.getCursor())
                         .setEndPosition(session.getCursor())
                         .setSums(overdrafts.build())
                         .build());
+    }
+
+    /** Only the report of {@link #stageOverdrafts} has sums without covering a position. */
+    private static boolean isDeferredClaim(Report report) {
+        return report.getStartPosition() == report.getEndPosition();
     }
 
     private static boolean isAcceptable(Report report, Session session) {
@@ -232,7 +254,7 @@ public record ReportMerger(
         SumApplier applier = new SumApplier(parts, session, isNewEpoch);
         for (int i = 0; i < reports.size(); i++) {
             KeySums sums = reports.get(i).getSums();
-            applier.applyWithGrants(sums, i == reports.size() - 1);
+            applier.applyWithGrants(sums, i == reports.size() - 1, isDeferredClaim(reports.get(i)));
             workCounts.add(WorkCounts.Kind.MERGED_ENTRY, sums.getKeyCount());
             stormDetector.addBacklogKeys(isNewEpoch ? sums.getKeyCount() : 0);
         }

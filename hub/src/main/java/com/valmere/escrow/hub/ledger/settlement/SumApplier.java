@@ -62,14 +62,18 @@ public final class SumApplier {
         }
     }
 
-    void applyWithoutGrants(KeySums sums) {
-        parts.batch().forEachSum(sums, session, this::applySum);
+    void applyWithoutGrants(KeySums sums, boolean isDeferredClaim) {
+        parts.batch().forEachSum(sums, session, (escrow, sum) -> applySum(escrow, sum, isDeferredClaim));
     }
 
-    /** A key's grants directly follow its sums, while its row is in the CPU cache. */
-    void applyWithGrants(KeySums sums, boolean isLastReport) {
+    /**
+     * A key's grants directly follow its sums, while its row is in the CPU cache.
+     *
+     * @param isDeferredClaim whether {@code sums} restates spending that a rebuild has applied, as overdrafts with equal credits
+     */
+    void applyWithGrants(KeySums sums, boolean isLastReport, boolean isDeferredClaim) {
         parts.batch().forEachSum(sums, session, (escrow, sum) -> {
-            long received = applySum(escrow, sum);
+            long received = applySum(escrow, sum, isDeferredClaim);
             if (escrow instanceof Item item) {
                 refillItem(item, sum, received, isLastReport);
             } else {
@@ -79,7 +83,7 @@ public final class SumApplier {
     }
 
     /** Returns the units that the store has received or counted. */
-    private long applySum(Escrow escrow, KeySum sum) {
+    private long applySum(Escrow escrow, KeySum sum, boolean isDeferredClaim) {
         // A store can spend more than its record only after a forced retirement. That is an overdraft too.
         // Its record may have grown again since, but by standby units, which other stores can have sold too.
         boolean isRecordDropped =
@@ -95,7 +99,7 @@ public final class SumApplier {
         if (isOverdrawn && escrow.getPool() < 0) {
             overdrawnKeys.add(sum.key);
         }
-        long debit = Quantities.add(sum.spent, sum.overdraft) - getOffsettingCredits(sum);
+        long debit = Quantities.add(sum.spent, sum.overdraft) - (isDeferredClaim ? 0 : getOffsettingCredits(sum));
         if (debit != 0) {
             debits.add(sum.key);
             debits.add(debit);
@@ -107,11 +111,10 @@ public final class SumApplier {
     }
 
     /**
-     * Returns the credits, such as voids, that lower the store's share of an overrun. Those up to the overdraft do not,
-     * because a rebuild stages the spending that it has already applied as an overdraft with an equal credit.
+     * Returns the credits, such as voids, that lower the store's share of an overrun.
      */
     private long getOffsettingCredits(KeySum sum) {
-        return parts.counts().settings().isAtLeast(FormatVersion.V3) ? Math.max(0, sum.credited - sum.overdraft) : 0;
+        return parts.counts().settings().isAtLeast(FormatVersion.V3) ? sum.credited : 0;
     }
 
     /**
