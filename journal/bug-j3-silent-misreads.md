@@ -14,8 +14,8 @@ values and U+FFFD are defects of an identifier. `export stock` has the column `e
 positive value, as it does a negative record: only a count shows which store lacks the units.
 
 **Cost and limits.** `export stock` has one more column, and also reads the item list. An export of 0.2.0 lacks the
-column, and is imported as before. A split number in a row that omits its trailing empty cells equals a valid row, and
-cannot be detected.
+column, and is imported as before. A split number in a row that omits its trailing empty cells equals a valid row, so
+it is rejected if any row of the file is shorter than the header. If every row is split, the file equals a valid one.
 
 **Test.** `CsvImportTest.rejectsAnUnquotedNumberWithACommaBeforeEmptyCells` and
-`rejectsExportedStockRecordsThatExceedOnHand`; `IdentifiersTest`.
+`rejectsExportedStockRecordsThatExceedOnHand`; `IdentifiersTest`; `UnquotedNumberTest`.

@@ -59,6 +59,8 @@ public record CsvFile(String name, InputStream input, Charset charset) {
 
         List<String> errors = new ArrayList<>();
         int rowCount = 0;
+        boolean hasShortRows = false;
+        Optional<InvalidRowException> splitNumberError = Optional.empty();
         try (CsvReader<CsvRecord> reader = openReader(rows, header.separator())) {
             header.checkTitles(prefix.substring(0, match.offset).lines().toList());
             table.checkHeader(header);
@@ -67,6 +69,9 @@ public record CsvFile(String name, InputStream input, Charset charset) {
                     if (header.isDataRow(record)) {
                         table.addRow(new CsvRow(header, record));
                         rowCount++;
+                        hasShortRows |=
+                                record.getFieldCount() < header.fieldNames().size();
+                        splitNumberError = splitNumberError.or(() -> header.findSplitNumber(record, true));
                     }
                 } catch (InvalidRowException e) {
                     errors.add(e.getMessage());
@@ -75,6 +80,9 @@ public record CsvFile(String name, InputStream input, Charset charset) {
                     errors.add("stopped reading after " + MAX_ERROR_COUNT + " invalid rows");
                     break;
                 }
+            }
+            if (hasShortRows) {
+                splitNumberError.ifPresent(error -> errors.add(error.getMessage()));
             }
             table.finishRows(error -> {
                 if (errors.size() < MAX_ERROR_COUNT) {

@@ -7,6 +7,7 @@ import java.io.StringReader;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -112,22 +113,25 @@ record CsvHeader(
                     "the header has only " + fieldNames.size() + " columns. Put a value that contains '" + separator
                             + "' in quotation marks.");
         }
-        if (separator == ',') {
-            checkSplitNumbers(record);
-        }
+        findSplitNumber(record, false).ifPresent(error -> {
+            throw error;
+        });
         return true;
     }
 
     /**
      * An unquoted 1,200 is two fields. If the row's last cells are empty, that shows only as more fields than the header
      * has, or as digits in an unnamed column.
+     *
+     * @param hasShortRows whether the file omits trailing empty cells, so that the field count shows nothing
      */
-    private void checkSplitNumbers(CsvRecord record) {
-        for (int columnIndex = 0; columnIndex < fieldIndexes.length; columnIndex++) {
+    Optional<InvalidRowException> findSplitNumber(CsvRecord record, boolean hasShortRows) {
+        for (int columnIndex = 0; separator == ',' && columnIndex < fieldIndexes.length; columnIndex++) {
             int nextIndex = fieldIndexes[columnIndex] + 1;
             if (nextIndex >= Math.min(record.getFieldCount(), fieldNames.size())
                     || (record.getFieldCount() <= fieldNames.size()
-                            && !fieldNames.get(nextIndex).isEmpty())) {
+                            && !fieldNames.get(nextIndex).isEmpty()
+                            && !(hasShortRows && IntList.of(extraFieldIndexes).contains(nextIndex)))) {
                 continue;
             }
             String column = columns.get(columnIndex);
@@ -136,14 +140,19 @@ record CsvHeader(
             if (QUANTITY_COLUMNS.contains(column)
                     && DIGITS.matcher(value).matches()
                     && continuation.matcher(record.getField(nextIndex)).matches()) {
-                throw new InvalidRowException(
+                return Optional.of(new InvalidRowException(
                         record.getStartingLineNumber(),
                         column,
                         value + separator + record.getField(nextIndex),
-                        "may be one number or two fields, because the row has more fields than the header names. Write"
-                                + " the number without commas, or name every column in the header.");
+                        "may be one number or two fields, because "
+                                + (hasShortRows
+                                        ? "some rows have fewer fields than the header. Write the number without commas,"
+                                                + " or give every row all of its fields."
+                                        : "the row has more fields than the header names. Write the number without"
+                                                + " commas, or name every column in the header.")));
             }
         }
+        return Optional.empty();
     }
 
     /**
