@@ -48,8 +48,10 @@ final class AccountTable implements ImportTable {
         }
         long key = Keys.ofAccount(account);
         boolean isExport = row.hasColumn("balance");
-        if (isExport && Boolean.parseBoolean(row.getText("is_parked"))) {
-            throw row.createError("is_parked", "marks points of an account that was never created. Remove the row.");
+        if (isExport && !row.getText("is_parked").matches("(?i)false|0")) {
+            throw row.createError(
+                    "is_parked",
+                    "must be false or 0. Remove a row that is true: it has points of an account that was never created.");
         }
         long rowPoints = row.getInteger(isExport ? "balance" : "points", 0, Limits.MAX_BALANCE);
         int homeStore = isExport || row.getText("home_store").isEmpty() ? NO_HOME_STORE : readHomeStore(row);

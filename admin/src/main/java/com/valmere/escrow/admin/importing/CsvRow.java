@@ -51,7 +51,7 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         return text;
     }
 
-    /** Returns a sku or an account number. Rejects one that looks altered, unless the cell marks it as text. */
+    /** Returns a sku or an account number. Rejects one that looks altered, unless an apostrophe marks it as text. */
     String getIdentifier(String column) {
         String cell = getText(column);
         // Other programs' exports protect leading zeros with this formula.
@@ -61,7 +61,7 @@ record CsvRow(CsvHeader header, CsvRecord record) {
         if (text.isEmpty()) {
             throw createError(column, "is empty. Fill it in, or remove the row if it is a total or a note.");
         }
-        Optional<String> defect = text.equals(cell) ? Identifiers.findDefect(text) : Optional.empty();
+        Optional<String> defect = isFormula || text.equals(cell) ? Identifiers.findDefect(text) : Optional.empty();
         if (defect.isPresent()) {
             throw createError(
                     column,

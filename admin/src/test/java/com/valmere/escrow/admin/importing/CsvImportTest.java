@@ -77,6 +77,8 @@ class CsvImportTest {
                     "4,00638E+12",Pen,each,5   | column sku, value "4,00638E+12": is in scientific notation
                     4006381333931.0,Pen,each,5 | column sku, value "4006381333931.0": was formatted as a number
                     101446.0,Pen,each,5        | column sku, value "101446.0": was formatted as a number
+                    ="101446.0",Pen,each,5     | was formatted as a number
+                    ="#N/A",Pen,each,5         | is a spreadsheet's error value
                     "101,446",Pen,each,5       | column sku, value "101,446": was formatted as a number
                     0 42100 00526 4,Pen,each,5 | is the barcode 042100005264
                     12345678905,Pen,each,5     | column sku, value "12345678905": is also on line 2
@@ -300,8 +302,12 @@ class CsvImportTest {
         String content = "account,balance,debt,held,imported,is_parked\n'007,10,0,10,25,false\n";
 
         assertThat(readRows(Subject.ACCOUNTS, content)).containsExactly("{\"account\":\"007\",\"points\":10}");
-        assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, content + "'8,5,0,0,0,true\n"))
-                .hasMessageContaining("line 3, column is_parked");
+        for (String isParked : List.of("true", "1", "WAHR", "")) {
+            assertThatThrownBy(() -> readRows(Subject.ACCOUNTS, content + "'8,5,0,0,0," + isParked + "\n"))
+                    .hasMessageContaining("line 3, column is_parked");
+        }
+        assertThat(readRows(Subject.ACCOUNTS, content + "8,5,0,0,0,FALSE\n9,5,0,0,0,0\n"))
+                .hasSize(3);
     }
 
     @Test
