@@ -12,9 +12,8 @@ of stock was final even when the ledger lacked the deliveries. A recreated item 
 hubs' changes always precede the stores' operations. A removal that is refused while a store has yet to be
 resynchronized is not recorded. An item that has no stated unit and no quantity takes the unit of a `PUT`.
 
-**Cost and limits.** Format version 3, and one more command. No store knows that a change at the hubs was lost, so the
-ledger records whether the catalog step has run, and the first plain resync or salvage does only that step and exits 1
-(`KnownIssuesTest.firstResyncStopsForTheLostAdjustments`). Repeated changes precede all operations since the backup, whatever their original
+**Cost and limits.** Format version 3, and one more command. No store knows that a change at the hubs was lost, so a
+resync cannot stop for one by itself. Repeated changes precede all operations since the backup, whatever their original
 order; the runbook says what to recount.
 
 **Test.** `RepeatedImportTest` and `RunbookTest`. The reproduction of the first symptom followed the old runbook, so it

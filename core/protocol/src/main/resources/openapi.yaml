@@ -558,10 +558,6 @@ paths:
           description: Takes exactly this sku, even if it looks altered or another form of its UPC is an item.
           schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/IfMatch'
-        - name: recovered
-          in: query
-          description: For `escrow store resync`. Without it, a new item gets 409 while `is_catalog_pending`.
-          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:
@@ -1275,35 +1271,6 @@ paths:
       responses:
         '200': {description: The file.}
         default: {$ref: '#/components/responses/Problem'}
-  /v1/resync:
-    get:
-      tags: [hub]
-      operationId: getResyncStatus
-      summary: Read what a restore of the hubs has left to repair
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/resync/catalog:
-    post:
-      tags: [hub]
-      operationId: markCatalogRecovered
-      summary: Let restored hubs create items again, as a step of `escrow store resync`
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
-  /v1/stores/{store}/missing-range:
-    put:
-      tags: [hub]
-      operationId: putMissingRange
-      summary: Record positions that neither the hubs nor a log has
-      description: Replaces the range that ends at `last`. If `after` equals `last`, deletes it, which accepts the loss.
-      parameters:
-        - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}}
-        - {name: last, in: query, schema: {type: integer, format: int64, minimum: 0}}
-        - $ref: '#/components/parameters/Store'
-      responses:
-        '200': {$ref: '#/components/responses/ResyncStatus'}
-        default: {$ref: '#/components/responses/Problem'}
   /v1/stores/{store}/fence:
     post:
       tags: [hub]
@@ -1772,23 +1739,6 @@ components:
       schema: {type: integer}
 
   responses:
-    ResyncStatus:
-      description: What a restore of the hubs has left to repair.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [is_catalog_pending, missing_ranges]
-            properties:
-              is_catalog_pending: {type: boolean}
-              missing_ranges:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    store: {$ref: '#/components/schemas/Store'}
-                    after_position: {type: integer, format: int64}
-                    last_position: {type: integer, format: int64}
     Receipt:
       description: Applied, and durable on two of the store's three nodes.
       headers:

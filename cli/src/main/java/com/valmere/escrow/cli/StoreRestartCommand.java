@@ -99,12 +99,11 @@ abstract class StoreRestartCommand extends BaseCommand {
                         "Create no new item yet, because the hubs may still lack items of the stores",
                         unreachableStores);
                 requireReachable(unreachableStores);
-                client.createHubClient().markCatalogRecovered();
                 getOutput()
                         .println("No operation is merged yet. Repeat the changes at the hubs since the backup, in their"
                                 + " original order, and then run this command without --catalog-only.");
             } else {
-                requireRepeatedChanges(client, salvage, restartedStores, unreachableStores);
+                requireNoCreatedItems(recoverCatalog(client, restartedStores));
                 SalvageSources.addLocalDirectories(stopped, directory, restartedStores, false, getOutput());
                 salvage.rebuildStores(retiredStores, stopped.getLogs());
                 salvage.restartStores(restartedStores, stopped.getLogs());
@@ -184,24 +183,6 @@ abstract class StoreRestartCommand extends BaseCommand {
         List<String> createdSkus = new CatalogRecovery(client).createMissingItems(stores);
         printList("Blocked again, as at the stores:", new BlockRecovery(client).recoverBlocks(stores));
         return createdSkus;
-    }
-
-    /** Ends the first run after a restore, because no store knows whether the hubs have lost an import or an adjustment. */
-    private void requireRepeatedChanges(
-            DeploymentClient client, Salvage salvage, List<Integer> stores, List<Integer> unreachableStores) {
-        HubClient hubs = client.createHubClient();
-        boolean isFirstRun = hubs.isCatalogPending();
-        List<String> createdSkus = recoverCatalog(client, stores);
-        if (isFirstRun) {
-            salvage.openStores(stores);
-            requireReachable(unreachableStores);
-            hubs.markCatalogRecovered();
-        }
-        requireNoCreatedItems(createdSkus);
-        if (isFirstRun) {
-            throw new CommandException(
-                    "the hubs were restored, so this run merged nothing. Repeat the imports and adjustments since the backup, if any, and then this command.");
-        }
     }
 
     private static void requireNoCreatedItems(List<String> createdSkus) {

@@ -95,24 +95,6 @@ public record HubClient(ApiClient api) {
         api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true", fields).requireSuccess();
     }
 
-    /** Creates {@code sku} at restored hubs. It must be the next item of its shard in the stores' catalog. */
-    public void recoverItem(String sku) {
-        api.sendRequest("PUT", getItemPath(sku) + "?verbatim=true&recovered=true", Map.of("name", ""))
-                .requireSuccess();
-    }
-
-    /** Returns whether the hubs were restored, and wait for {@link #markCatalogRecovered}. */
-    public boolean isCatalogPending() {
-        ApiResponse response = api.sendRequest("GET", "/v1/resync", null);
-        // An earlier release lacks the path, and the salvage itself refuses its hubs.
-        return response.status() != 404
-                && response.requireSuccess().required("is_catalog_pending").asBoolean();
-    }
-
-    public void markCatalogRecovered() {
-        api.sendRequest("POST", "/v1/resync/catalog", Map.of()).requireSuccess();
-    }
-
     /** Posts an adjustment with the given {@code fields}: quantity, reason and optionally allocation. */
     public void adjustItem(String sku, Map<String, ?> fields, String idempotencyKey) {
         api.sendRequest("POST", getItemPath(sku) + "/adjustments", fields, Map.of("Idempotency-Key", idempotencyKey))

@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.Skus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -48,7 +49,8 @@ public final class CatalogRecovery {
                 .map(skus ->
                         skus.stream().filter(sku -> !currentSkus.contains(sku)).toList())
                 .toList();
-        ParallelTasks.runAll(missingByShard, shardCount, skus -> skus.forEach(hubs::recoverItem));
+        ParallelTasks.runAll(
+                missingByShard, shardCount, skus -> skus.forEach(sku -> hubs.putItem(sku, Map.of("name", ""))));
         return missingByShard.stream().flatMap(List::stream).toList();
     }
 

@@ -29,23 +29,14 @@ final class MissingRanges {
                 .orElseThrow();
         long position =
                 Math.max(Generations.getGenerationStart(lastPosition), Math.max(hubs.archivedPosition(), minCursor));
-        long coveredPosition = skipCoveredPositions(logs, position, lastPosition);
-        return coveredPosition < lastPosition
-                ? Optional.of(new Range(coveredPosition, lastPosition))
-                : Optional.empty();
-    }
-
-    /** Returns the position through which {@code logs} together have every event after {@code afterPosition}. */
-    static long skipCoveredPositions(List<SalvageSource> logs, long afterPosition, long lastPosition) {
-        long position = afterPosition;
         while (position < lastPosition) {
             long coveredPosition = findCoveredPosition(logs, position, lastPosition);
             if (coveredPosition == position) {
-                break;
+                return Optional.of(new Range(position, lastPosition));
             }
             position = coveredPosition;
         }
-        return position;
+        return Optional.empty();
     }
 
     /** Returns a position through which one of {@code logs} has every event after {@code afterPosition}. */

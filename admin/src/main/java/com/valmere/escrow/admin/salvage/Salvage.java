@@ -1,7 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.ledger.session.Generations;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
@@ -127,7 +126,6 @@ public final class Salvage {
                     .forEach(remainingStores::remove);
         }
         runAll(stores, store -> waitForStore(store, "connect", client::isConnected));
-        reviewMissingRanges(stores, stoppedLogs);
     }
 
     /** Returns those of {@code stores} that have stopped recording and uploaded their history, once there is one. */
@@ -266,39 +264,17 @@ public final class Salvage {
     /** Must precede the merge, which moves the hubs' positions past the range. */
     private void reportMissingRange(int store, NamedLog currentLog, List<StoppedLog> stoppedLogs) {
         List<SalvageSource> logs = new ArrayList<>(List.of(currentLog.source()));
-        logs.addAll(selectLogs(store, stoppedLogs));
+        stoppedLogs.stream()
+                .map(StoppedLog::log)
+                .filter(log -> log.getStore() == store)
+                .forEach(logs::add);
         // The store is read first, so the hubs have at least what it has expired.
         LogSummary summary = client.getSummary(store, client.getStatus(store));
-        MissingRanges.findMissingRange(client.getStatus(store), summary, logs)
-                .ifPresent(range -> client.putMissingRange(
-                        new ResyncStatus.Range(store, range.afterPosition(), range.lastPosition())));
-    }
-
-    /** Shortens the recorded ranges of {@code stores} by what the merged {@code stoppedLogs} cover, and reports the rest. */
-    private void reviewMissingRanges(Collection<Integer> stores, List<StoppedLog> stoppedLogs) {
-        for (ResyncStatus.Range range : client.listMissingRanges()) {
-            int store = range.store();
-            if (!stores.contains(store)) {
-                continue;
-            }
-            long lastPosition = range.lastPosition();
-            long position = MissingRanges.skipCoveredPositions(
-                    selectLogs(store, stoppedLogs), range.afterPosition(), lastPosition);
-            client.putMissingRange(new ResyncStatus.Range(store, position, lastPosition));
-            if (position < lastPosition) {
-                progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
-                        + position + ", through " + lastPosition + ". To accept the loss, send PUT "
-                        + SalvageClient.getMissingRangePath(store, lastPosition, lastPosition) + " to a hub.");
-                incompleteStores.add(store);
-            }
-        }
-    }
-
-    private static List<SalvageSource> selectLogs(int store, List<StoppedLog> stoppedLogs) {
-        return stoppedLogs.stream()
-                .filter(stopped -> stopped.log().getStore() == store)
-                .<SalvageSource>map(StoppedLog::log)
-                .toList();
+        MissingRanges.findMissingRange(client.getStatus(store), summary, logs).ifPresent(range -> {
+            progressListener.accept("Store " + store + ": neither the hubs nor any log has the positions after "
+                    + range.afterPosition() + ", through " + range.lastPosition() + ".");
+            incompleteStores.add(store);
+        });
     }
 
     /** Opens {@code stores} at restored shards that lack them, so that the hubs accept imports of their stock. */

@@ -1,7 +1,6 @@
 package com.valmere.escrow.admin.salvage;
 
 import com.valmere.escrow.admin.CommandException;
-import com.valmere.escrow.hub.http.ResyncStatus;
 import com.valmere.escrow.hub.rebuild.RebuiltStore;
 import com.valmere.escrow.hub.rebuild.SalvageStatus;
 import com.valmere.escrow.hub.rebuild.SalvagedPage;
@@ -116,22 +115,6 @@ record SalvageClient(NodeAccess access, Duration timeout, Map<Integer, Duration>
                         && link.required("silence_ms").asLong() <= MAX_LINK_SILENCE_MS)
                 .map(link -> link.required("store").asInt())
                 .collect(Collectors.toSet());
-    }
-
-    List<ResyncStatus.Range> listMissingRanges() {
-        return callHubs("GET", "/v1/resync", null, ResyncStatus.class).missingRanges();
-    }
-
-    void putMissingRange(ResyncStatus.Range range) {
-        callHubs(
-                "PUT",
-                getMissingRangePath(range.store(), range.afterPosition(), range.lastPosition()),
-                null,
-                JsonNode.class);
-    }
-
-    static String getMissingRangePath(int store, long afterPosition, long lastPosition) {
-        return getStorePath(store, "/missing-range?after=" + afterPosition + "&last=" + lastPosition);
     }
 
     void openStore(int store) {

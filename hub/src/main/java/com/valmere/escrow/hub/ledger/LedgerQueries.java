@@ -103,7 +103,6 @@ final class LedgerQueries {
                 result.addAllRestores(shard.restores.listRestoresAfter(query.getListRestoresAfterMs()));
             case LIST_MERGE_RECORDS ->
                 result.addAllMergeRecords(shard.mergedHistories.listRecords(query.getListMergeRecords()));
-            case GET_RESYNC -> result.setResync(shard.resync.toView());
             case GET_BRANCHES ->
                 shard.rebuilds
                         .findBranches(query.getGetBranches())

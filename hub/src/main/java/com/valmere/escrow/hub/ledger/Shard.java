@@ -31,7 +31,6 @@ import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.DeliveryPriority;
 import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Restores;
-import com.valmere.escrow.hub.ledger.session.ResyncProgress;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.session.ShardQuota;
@@ -68,7 +67,6 @@ final class Shard {
     final StormDetector stormDetector = new StormDetector();
     final Sessions sessions = new Sessions(clock);
     final Restores restores = new Restores(sessions, clock);
-    final ResyncProgress resync = new ResyncProgress(restores, settings);
     final Checkpoints checkpoints = new Checkpoints();
     final EscrowTable table;
     final WatchedKeys watchedKeys;
@@ -120,7 +118,7 @@ final class Shard {
         foundLimits = new FoundLimitPublisher(table, sessions, settings);
         overcommittedItems = new OvercommittedItems(table, sessions);
         catalog = new Catalog(table, sessions, grants, foundLimits);
-        accounts = new Accounts(table, sessions, refills, watchedKeys, records, restores, resync, clock, settings);
+        accounts = new Accounts(table, sessions, refills, watchedKeys, records, restores, clock, settings);
         denials = new Denials(sessions, grants, settings);
         borrows = new Borrows(sessions, grants, recalls, policy, denials, refills, clock);
         settlement = new Settlement(table, sessions, recalls, catalog, records, restores, settings);
@@ -139,17 +137,7 @@ final class Shard {
                 settings,
                 clock);
         itemCommands = new ItemCommands(
-                table,
-                catalog,
-                sessions,
-                refills,
-                foundLimits,
-                watchedKeys,
-                records,
-                demandTokens,
-                resync,
-                settings,
-                clock);
+                table, catalog, sessions, refills, foundLimits, watchedKeys, records, demandTokens, settings, clock);
         sessionCommands = new SessionCommands(table, sessions, catalog, watchedKeys, clock);
         StoreQuotas storeQuotas = new StoreQuotas(table, settings);
         reportMerger = new ReportMerger(
@@ -172,7 +160,7 @@ final class Shard {
         blockedSales = new BlockedSales(sessions, catalog, records, settings);
         divergences = new Divergences(sessions, clock);
         mergedHistories = new MergedHistories(records.file);
-        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, resync, clock, settings);
+        rebuilds = new Rebuilds(sessions, divergences, mergedHistories, reportMerger, clock, settings);
     }
 
     CommandResult apply(long index, LedgerCommand command) {
@@ -233,7 +221,6 @@ final class Shard {
             case OPEN_STORE -> sessionCommands.openStore(command.getOpenStore().getStore());
             case RETIRE_STORE -> sessionCommands.retireStore(command.getRetireStore(), settings.isVersion1());
             case RECORD_RESTORE -> recordRestore(command.getRecordRestore());
-            case UPDATE_RESYNC -> resync.applyUpdate(command.getUpdateResync());
             case REBUILD_STORE ->
                 blockedSales.observeRebuild(
                         command.getRebuildStore().getFinalReport(),
@@ -281,7 +268,6 @@ final class Shard {
             boolean wasReplaying = restores.isReplaying(report.getStore());
             restores.beginReplayIfRolledBack(report);
             if (!wasReplaying && restores.isReplaying(report.getStore()) && settings.isAtLeast(FormatVersion.V3)) {
-                resync.resetProgress();
                 restores.recordRollback(records.actions.getNextId());
                 records.actions.reviseBackedUpActions();
                 records.skipLostIds();
@@ -294,7 +280,6 @@ final class Shard {
 
     private CommandResult.Builder recordRestore(RecordRestore command) {
         if (!restores.isRecorded(command.getTrustedAtMs())) {
-            resync.resetProgress();
             restores.recordRestore(records.actions.getNextId(), settings.wasVersion1());
             records.actions.reviseBackedUpActions();
             if (settings.isAtLeast(FormatVersion.V3)) {
@@ -370,7 +355,6 @@ final class Shard {
         stormDetector.saveTo(image);
         sessions.saveTo(image);
         restores.saveTo(image);
-        resync.saveTo(image);
         catalog.saveTo(image);
         watchedKeys.saveTo(image);
         records.saveTo(image);
@@ -397,7 +381,6 @@ final class Shard {
         stormDetector.restoreFrom(image);
         sessions.restoreFrom(image);
         restores.restoreFrom(image);
-        resync.restoreFrom(image);
         catalog.restoreFrom(image);
         watchedKeys.restoreFrom(image);
         records.restoreFrom(image);

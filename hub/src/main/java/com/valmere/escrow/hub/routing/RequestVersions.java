@@ -25,8 +25,7 @@ final class RequestVersions {
                         : V2;
             case REBUILD_STORE -> command.getRebuildStore().hasFragment() ? V3 : V1;
             case BOOK_GAPS -> command.getBookGaps().hasFragment() ? V3 : V1;
-            case CLAIM_SKUS, UPDATE_RESYNC -> V3;
-            case PUT_ITEM -> command.getPutItem().getIsRecovered() ? V3 : V1;
+            case CLAIM_SKUS -> V3;
             case IMPORT_ITEMS -> command.getImportItems().getUpdatesNames() ? V2 : V1;
             case UPDATE_SETTINGS -> {
                 LedgerSettings changes = command.getUpdateSettings();
@@ -38,6 +37,7 @@ final class RequestVersions {
                     TICK,
                     IMPORT_ACCOUNTS,
                     IMPORT_DEMAND,
+                    PUT_ITEM,
                     ADJUST_ITEM,
                     OPEN_STORE,
                     RETIRE_STORE,

@@ -160,7 +160,6 @@ class CompleteReadTest extends SalvageFixture {
 
         restoreBackups(listHubNodes(), backups);
         simulator.runFor(SETTLE_TIME_MS);
-        callHub("POST", "/v1/resync/catalog", null);
         importRows.run();
 
         assertThat(readAt(ARCHIVE_NODE, "/v1/feed?sources=hub").findValuesAsString("id"))

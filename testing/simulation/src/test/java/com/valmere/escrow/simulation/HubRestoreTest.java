@@ -63,11 +63,10 @@ class HubRestoreTest extends ChainFixture {
         postOperation(1, "/v1/accounts", Map.of("account", "77"));
         postOperation(1, "/v1/accounts", Map.of("account", "78"));
         restoreHubs(0);
-        resyncStores(2, 3);
         postOperation(2, "/v1/accounts", Map.of("account", "77"));
         postOperation(2, "/v1/accounts", Map.of("account", "79"));
 
-        resyncStores(1);
+        resyncStores(1, 2, 3);
 
         assertThat(listDiscrepancies())
                 .singleElement()

@@ -44,33 +44,6 @@ class KnownIssuesTest {
     @StartsChain
     void scenarioStillFails(String name) throws IOException {
         Path scenario = DIRECTORY.resolve("known_issues").resolve(name);
-        CommandResult result = runScenario(scenario);
-
-        String verdict = result.output().strip().lines().reduce("", (_, last) -> last);
-        assumeFalse(verdict.startsWith("ERROR SetupError"), "the scenario missed its trigger: " + verdict);
-        assumeFalse(
-                verdict.startsWith("PASS") && Files.readString(scenario).contains(INTERMITTENT_MARKER),
-                "the scenario missed its window");
-        assertThat(verdict)
-                .as(
-                        "the verdict; if the bug is fixed, replace the scenario with a regression test%n%s",
-                        result.errorOutput())
-                .startsWith("FAIL");
-    }
-
-    @Test
-    @StartsChain
-    void firstResyncStopsForTheLostAdjustments() throws IOException {
-        CommandResult result = runScenario(DIRECTORY.resolve("resync_before_adjustments.py"));
-
-        assertThat(result.output().strip().lines())
-                .as(result.errorOutput())
-                .last()
-                .asString()
-                .startsWith("PASS");
-    }
-
-    private static CommandResult runScenario(Path scenario) throws IOException {
         try (PortReservation ports = PortReservation.reservePorts(PORT_COUNT)) {
             ProcessBuilder process = new ProcessBuilder("python3", "-B", scenario.toString())
                     .directory(Distribution.PROJECT_DIRECTORY.toFile());
@@ -79,7 +52,18 @@ class KnownIssuesTest {
                     .put("ESCROW", Distribution.getHome().resolve("bin/escrow").toString());
             process.environment().put("BASE_PORT", Integer.toString(ports.getBasePort()));
 
-            return CommandResult.runProcess(process);
+            CommandResult result = CommandResult.runProcess(process);
+
+            String verdict = result.output().strip().lines().reduce("", (_, last) -> last);
+            assumeFalse(verdict.startsWith("ERROR SetupError"), "the scenario missed its trigger: " + verdict);
+            assumeFalse(
+                    verdict.startsWith("PASS") && Files.readString(scenario).contains(INTERMITTENT_MARKER),
+                    "the scenario missed its window");
+            assertThat(verdict)
+                    .as(
+                            "the verdict; if the bug is fixed, replace the scenario with a regression test%n%s",
+                            result.errorOutput())
+                    .startsWith("FAIL");
         }
     }
 }

@@ -7,7 +7,6 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
 import com.valmere.escrow.hub.ledger.session.Restores;
-import com.valmere.escrow.hub.ledger.session.ResyncProgress;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -37,7 +36,6 @@ public final class Accounts {
     private final WatchedKeys watchedKeys;
     private final Records records;
     private final Restores restores;
-    private final ResyncProgress resync;
     private final LedgerClock clock;
     private final Settings settings;
     /** By key. A restore or a salvage can repeat a signup. Below version 3, they were kept only since a restore. */
@@ -53,7 +51,6 @@ public final class Accounts {
             WatchedKeys watchedKeys,
             Records records,
             Restores restores,
-            ResyncProgress resync,
             LedgerClock clock,
             Settings settings) {
         this.table = table;
@@ -63,7 +60,6 @@ public final class Accounts {
         this.records = records;
         this.restores = restores;
         this.origins = new RecordTable<>(records.file, "origins", IntentOrigin.parser());
-        this.resync = resync;
         this.clock = clock;
         this.settings = settings;
     }
@@ -127,7 +123,7 @@ public final class Accounts {
         Decision.Result result;
         // The lost ledger may have accepted the intent of a store that was rolled back too.
         boolean mayBeAcknowledged = settings.isAtLeast(FormatVersion.V3) && restores.isReplaying(session.getStore());
-        if (!mayBeAcknowledged && (intent.getEpoch() != session.getEpoch() || mayBeLostAccount(intent.getKey()))) {
+        if (intent.getEpoch() != session.getEpoch() && !mayBeAcknowledged) {
             result = Decision.Result.RESULT_EXPIRED;
         } else if (createIfAbsent(intent, session)) {
             result = Decision.Result.RESULT_ACCEPTED;
@@ -180,11 +176,6 @@ public final class Accounts {
                     IntentOrigin.newBuilder().setStore(session.getStore()).build());
         }
         return true;
-    }
-
-    /** Returns whether the lost ledger of a restore may have had the account {@code key}, which this one lacks. */
-    private boolean mayBeLostAccount(long key) {
-        return Keys.isAccount(key) && !isRegistered(key) && resync.isMergePending();
     }
 
     private boolean isRegistered(long key) {

@@ -6,7 +6,6 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.records.Records;
-import com.valmere.escrow.hub.ledger.session.ResyncProgress;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.ledger.table.Escrow;
@@ -33,22 +32,15 @@ public record ItemCommands(
         WatchedKeys watchedKeys,
         Records records,
         DemandTokens demandTokens,
-        ResyncProgress resync,
         Settings settings,
         LedgerClock clock) {
-    private static final String CATALOG_PENDING_DETAIL =
-            "the hubs were restored, and create no item until 'escrow store resync --catalog-only' has run";
 
     /** Applies the row of an item that is new, or has had neither a row nor a quantity. Takes at most the name from others. */
     public CommandResult.Builder importItems(ImportItems command, long fencingToken) {
-        boolean isCatalogPending = resync.isCatalogPending();
         // From version 3, a row with another unit is skipped: a refusal would leave the import's other commands
         // applied.
         for (ImportItems.Row row : command.getRowsList()) {
             Item item = catalog.findItem(row.getSku());
-            if (item == null && isCatalogPending) {
-                return Results.ofConflict(CATALOG_PENDING_DETAIL);
-            }
             if (!settings.isAtLeast(FormatVersion.V3)
                     && item != null
                     && acceptsImportRow(item)
@@ -185,9 +177,6 @@ public record ItemCommands(
             return Results.of(CommandResult.Status.STATUS_VERSION_MISMATCH);
         }
         boolean isNew = item == null;
-        if (isNew && !command.getIsRecovered() && resync.isCatalogPending()) {
-            return Results.ofConflict(CATALOG_PENDING_DETAIL);
-        }
         if (item == null) {
             item = catalog.addItem(ItemLabel.newBuilder()
                     .setSku(command.getSku())

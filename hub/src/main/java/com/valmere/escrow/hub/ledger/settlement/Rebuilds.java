@@ -5,7 +5,6 @@ import com.valmere.escrow.hub.ledger.common.Results;
 import com.valmere.escrow.hub.ledger.common.Settings;
 import com.valmere.escrow.hub.ledger.session.Divergences;
 import com.valmere.escrow.hub.ledger.session.Generations;
-import com.valmere.escrow.hub.ledger.session.ResyncProgress;
 import com.valmere.escrow.hub.ledger.session.Session;
 import com.valmere.escrow.hub.ledger.session.Sessions;
 import com.valmere.escrow.hub.wire.AppendMergeRecords;
@@ -42,7 +41,6 @@ public final class Rebuilds {
     private final Divergences divergences;
     private final MergedHistories mergedHistories;
     private final ReportMerger reportMerger;
-    private final ResyncProgress resync;
     private final LedgerClock clock;
     private final Settings settings;
     private final CommandFragments fragments = new CommandFragments();
@@ -54,14 +52,12 @@ public final class Rebuilds {
             Divergences divergences,
             MergedHistories mergedHistories,
             ReportMerger reportMerger,
-            ResyncProgress resync,
             LedgerClock clock,
             Settings settings) {
         this.sessions = sessions;
         this.mergedHistories = mergedHistories;
         this.divergences = divergences;
         this.reportMerger = reportMerger;
-        this.resync = resync;
         this.clock = clock;
         this.settings = settings;
     }
@@ -136,9 +132,6 @@ public final class Rebuilds {
         Optional<String> defect = reportMerger.mergeFinalReport(session, report, restartPoint.getEpoch(), keepsSlices);
         if (defect.isPresent()) {
             return Results.ofConflict(defect.get());
-        }
-        if (restartPoint.getTarget() == RestartPoint.Target.TARGET_RUNNING_STORE) {
-            resync.recordRestart();
         }
         RebuildsImage.Builder builder = image.toBuilder();
         if (unusedIndex >= 0 && restartPoint.getArchivedPosition() < report.getStartPosition()) {
