@@ -10,18 +10,13 @@ of the leader, it booked a gift-card payment that the till had abandoned, and ov
 **Fix, in part.** A deposed leader that is still running knows that it answered none of its uncommitted entries, and does not
 save them. From format version 3, a 410 or 413 to a till is recorded in `RecentConflicts`, like a 422.
 
-A leader whose commit index stalls for 100 to 200 ms makes that knowledge durable in a `StallMarker`, which it deletes before it
-applies another entry. After a crash, the node drops the truncated entries that the marker covers.
-
-**Still open.** The leader crashes within 200 ms of the entry's creation, or a follower returns with the entry; also, the till neither repeats nor voids the request, and the store would
+**Still open.** The leader *crashes* with the entry, the till neither repeats nor voids the request, and the store would
 refuse it by the time that node returns. The disks are then the same as after a crash just past the acknowledgement,
 followed by an undetected rollback of the follower, where the request must be kept. Only an fsync of the commit index
 before each answer would separate the two. That doubles the fsyncs on a sale's path, and was not tried.
 
-**Cost.** These rejections share the 16,384 entries of `RecentConflicts`. A stall costs the leader three more fsyncs, one of them
-before its next answer. Like the knowledge in memory, a marker is wrong if its own node is rolled back to the time of the stall.
+**Cost.** These rejections share the 16,384 entries of `RecentConflicts`.
 
-**Tests.** `TruncatedRequestsTest.anAbandonedSaleOfALeaderThatStalledBeforeItsCrashIsNotBooked`,
-`aSaleThatIsAcknowledgedAfterAStallSurvivesARollbackOfThePeer`, `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered` and
+**Tests.** `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered` and
 `TillLimitTest.aRejectionWithoutAnOutcomeIsRecordedFromVersion3`. The open case is the expected failure
 `TruncatedRequestsTest.anAbandonedSaleOfACrashedLeaderIsNotBooked`.

@@ -205,41 +205,6 @@ class TruncatedRequestsTest extends SalvageFixture {
         assertRecovered(STOCK + 1);
     }
 
-    @Test
-    void anAbandonedSaleOfALeaderThatStalledBeforeItsCrashIsNotBooked() {
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
-        sendToLeader(createSale(1));
-        simulator.runFor(250);
-        leader.losePower();
-        simulator.getNetwork().resetConnections(leader.getId());
-        cut.heal();
-        sellItems(1, STOCK);
-
-        cluster.startNode(leader.getId());
-        simulator.runFor(SETTLE_TIME_MS);
-
-        assertThat(listFindings()).isEmpty();
-        salvageStore();
-        simulator.runFor(SETTLE_TIME_MS);
-        assertBalances(STOCK);
-    }
-
-    @Test
-    void aSaleThatIsAcknowledgedAfterAStallSurvivesARollbackOfThePeer() {
-        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(leader.getId()::equals);
-        Request sale = createSale(1);
-        sendToLeader(sale);
-        simulator.runUntil(() -> leader.getDisk().exists("raft-stall"));
-        cut.heal();
-        forkAtAcknowledgement(sale, leader);
-        assertThat(leader.getDisk().exists("raft-stall")).isFalse();
-        sellItems(1, 10);
-
-        cluster.startNode(leader.getId());
-
-        assertRecovered(11);
-    }
-
     /** The disks cannot show that the sale was never acknowledged. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

@@ -29,13 +29,11 @@ public final class TruncatedEntries {
     /**
      * Durably copies a store node's entries after {@code index}, if any of them has a command. Idempotent.
      *
-     * <p>It omits entries that this process has created itself, or that a {@link StallMarker} covers. Their creator has answered
-     * none of them, and a later leader can have done so only if both peers held them.
+     * <p>It omits entries that this process has created itself. It has answered none of them, and a later leader can have
+     * done so only if both peers held them.
      */
     public static void saveEntriesAfter(NodeContext context, RaftLog log, long index) throws IOException {
-        if (context.id().role() != NodeId.Role.STORE
-                || StallMarker.consumeMarker(context.disk(), log, index + 1)
-                || log.getLineage().isOwnSuffix(index + 1)) {
+        if (context.id().role() != NodeId.Role.STORE || log.getLineage().isOwnSuffix(index + 1)) {
             return;
         }
         LogRecord.Builder record =
