@@ -12,16 +12,14 @@ count: its change of the balance, and then that of unlocated stock. The times ar
 depend on the reports. Evaluating both counts again as one was rejected, because an unchanged recount would then move
 the balance if unlocated stock had changed meanwhile.
 
-**Cost and limits.** Format version 3. A shard keeps its last 65,536 counts in memory and in its snapshot.  A store of version 2 sends no
+**Cost and limits.** Format version 3. A shard keeps its last 65,536 counts in memory and in its snapshot. A later
+correction, or one after a sale, cannot be told from a loss, and needs an adjustment. A store of version 2 sends no
 times, so its counts are not corrected.
 
 **Test.** `StockRecordTest.aCorrectedCountReturnsTheUnlocatedStockThatItTook` and `aLowerCountOnTheNextDayIsALoss`;
 `ReportSplitTest`.
 
-**After a sale or an hour.** Within the hour, the record may now have fallen, down to 0. Above the count, the error may be a
-delivery's; below 0, a recount of an empty shelf would create stock. A count that raised the balance is correctable at any time by
-one that shows it five times too high. The cost: a real loss of that form returns to `unlocated`, up to what the first count took.
-`StockRecordModel` allows these corrections, and still cannot detect N17. Test: `aCountCorrectedAfterASaleKeepsTheUnlocatedStock`.
-
-**Open.** Counts of 21 and, a day later, 12 are the same requests whether 21 was mistyped or 9 units were stolen, so no rule gets
-both right. Expected failure: `aLateCorrectionOfACountBelowTheUnlocatedStockKeepsThatStock`.
+**Failed attempt.** f09b8c51 let a count correct the previous one after sales, and at any time if that one was five times too high.
+A model that tested it found two regressions in plain use. After a hub adjustment had repaired the count, a recount undid it again,
+which left 0 of 59 units. A mistyped delivery was blamed on a correct count, which left 199 for 110. It was reverted, with the wider
+bounds of `StockRecordModel`. Counts of 21 and then 12 are the same requests whether 21 was mistyped or 9 units were stolen.

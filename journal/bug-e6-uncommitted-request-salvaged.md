@@ -20,3 +20,7 @@ before each answer would separate the two. That doubles the fsyncs on a sale's p
 **Tests.** `ForkTest.aDeposedLeaderDoesNotSaveAnEntryThatItKnowsToBeUnanswered` and
 `TillLimitTest.aRejectionWithoutAnOutcomeIsRecordedFromVersion3`. The open case is the expected failure
 `TruncatedRequestsTest.anAbandonedSaleOfACrashedLeaderIsNotBooked`.
+
+**Failed attempt.** In e526a81a, a leader whose commit stalled wrote a marker, and dropped those entries after a crash. The scenario
+passed. A model that tested it had the peers acknowledge the retry, and rolled both back: the marked node dropped the sale's last
+copy, and the audit passed. It was reverted.

@@ -14,10 +14,9 @@ operation, and first undoes the later counts that it reverses, as the correction
 wrong when the salvaged operations explain more than the count's loss.
 
 **Cost and limits.** Format version 3. Each count line that changes a record appends an entry to the shard's record file, for ever;
-only a salvage reads them. Counts from before version 3 have none.
+only a salvage reads them. Counts from before version 3 have none. If the salvaged log's own count is the latest one, it is applied as
+an ordinary count.
 
 **Test.** `SurvivingDiskSalvageTest.aSalvageRevisesTheCountThatReflectedItsOperation`.
 
-**A salvaged latest count.** `replaceCounts` kept a report's counts if they led to the right record, so no merged count was revised.
-It now keeps them only if the history has no other count since the first salvaged operation.
-Test: `SalvageLimitsTest.salvageOfTheLatestCountDeductsALossOnce`.
+**Remainder.** f09b8c51 has a fix that passed its test. It shares code with B5's failed attempt, and was reverted with that.

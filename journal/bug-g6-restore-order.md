@@ -18,3 +18,7 @@ order; the runbook says what to recount.
 
 **Test.** `RepeatedImportTest` and `RunbookTest`. The reproduction of the first symptom followed the old runbook, so it
 was run with the new command and the same assertions.
+
+**A safe default, reverted.** c6736f0f records a resync's progress in the ledger. The first resync only recovers the catalog and
+exits 1, and restored shards refuse new items and signups meanwhile (K6). Its tests passed. But a runbook with one resync then fails,
+one unreachable store blocks signups after a move of the hubs, and neither the other restore scenarios nor disaster seeds had run.

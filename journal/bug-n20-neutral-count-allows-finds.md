@@ -11,10 +11,10 @@ of the net change, and nothing cleared `STOCKED_BY_STORE`.
 **Fix.** Both test the net change of the balance. A correction clears the flag if a recent count set it on a launch, no
 delivery has followed, and no count since retains a gain.
 
-**Cost and limits.** Format version 3. Finds are possible between a mistyped count and its correction.
+**Cost and limits.** Format version 3. Finds are possible between a mistyped count and its correction. An import row that
+raises the balance ends the launch for good, even if a count corrects it; an `oversell_limit` of 0 stops its finds.
 
 **Test.** `StockRecordTest.aCorrectedCountDoesNotAllowFindsOfALaunch` and
 `anImportRowThatOnlyLocatesUnitsDoesNotAllowFindsOfALaunch`.
 
-**A corrected import row.** Its gain stayed in `imported`, which ends a launch permanently. For an item that only adjustments have
-stocked, the gain is now a count's adjustment, at the cost of a feed entry for each such row. Test: `correctedImportRowsDoNotAllowFindsOfALaunch`.
+**Remainder.** f09b8c51 has a fix that passed its test. It shares code with B5's failed attempt, and was reverted with that.

@@ -13,6 +13,7 @@ Models that had not written a change reviewed each changed test. The bugs' own f
 | `IdentityTest` | Same assertions, with a looser bound on expiry | Unchanged |
 | `UnreachableStoreTest` | New, and lost its check of a plain retirement after `--lost` | A known issue |
 | The simulator's throttle (K15) | The reason holds. Seeds now have fewer long backlogs. | Unchanged |
+| `PruningTest`, which replaces a case of `BlockTest` | Stronger assertions, but its till names are counters, and it prunes in two halves | Unchanged |
 | All others | As strict as before, or stricter | |
 
 Two of the testers' reproductions were run as copies with the same assertions: G6's with the new runbook step, and B8's on 40

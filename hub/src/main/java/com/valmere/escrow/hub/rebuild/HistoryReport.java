@@ -71,10 +71,8 @@ final class HistoryReport {
         }
     }
 
-    void addCount(List<StockObservation> counts, CountReplay replay) {
-        counts.stream()
-                .filter(count -> hasStockRecord(count.getKey()))
-                .forEach(count -> keySums.replaceCounts(count, replay.getCountTotal(count.getKey())));
+    void addCount(List<StockObservation> counts) {
+        counts.stream().filter(count -> hasStockRecord(count.getKey())).forEach(keySums::replaceCounts);
     }
 
     /** Undoes the sums of an operation that the shard has merged. */

@@ -19,9 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts, the stock import and found stock. */
 class StockRecordTest {
@@ -295,76 +293,6 @@ class StockRecordTest {
         countAtTime(first, key, 10, 3);
 
         assertItem(key, 190, 90);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"12000, 60000", "21, 60000", "12000, 86400000"})
-    void aCountCorrectedAfterASaleKeepsTheUnlocatedStock(long mistypedStock, long correctedAtMs) {
-        long key = chain.importItem(5_000);
-        chain.runUntilConverged();
-        countAtTime(first, key, mistypedStock, 1);
-        assertThat(chain.sellUnits(first, key, 1)).isTrue();
-
-        countAtTime(first, key, 11, correctedAtMs);
-
-        assertItem(key, 4_999, 4_988);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aLateCorrectionOfACountBelowTheUnlocatedStockKeepsThatStock() {
-        aCountCorrectedAfterASaleKeepsTheUnlocatedStock(21, 86_400_000);
-    }
-
-    @Test
-    void aLateCorrectionRemovesWhatAnotherStoresCountAdded() {
-        long key = chain.importItem(100);
-        chain.runUntilConverged();
-        countAtTime(first, key, 1_000, 1);
-        countAtTime(second, key, 90, 2);
-        first.credit(key, 24, true);
-
-        countAtTime(first, key, 34, 86_400_000);
-
-        assertItem(key, 124, 0);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 27})
-    void aLossAfterACountThatRaisedTheBalanceIsDeducted(long remainingStock) {
-        long key = chain.importItem(30);
-        chain.runUntilConverged();
-        countAtTime(first, key, 35, 1);
-
-        countAtTime(first, key, remainingStock, 86_400_000);
-
-        assertItem(key, remainingStock, 0);
-    }
-
-    @Test
-    void aCountAfterAMistypedDeliveryCreatesNoUnlocatedStock() {
-        long key = chain.importItem(100);
-        chain.runUntilConverged();
-        countAtTime(first, key, 20, 1);
-        first.credit(key, 1_000, true);
-
-        countAtTime(first, key, 30, 2);
-
-        assertItem(key, 110, 80);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void correctedImportRowsDoNotAllowFindsOfALaunch(int rowCount) {
-        long key = chain.addEvenlySplitItem(30);
-        List<ModelStore> importedStores = chain.stores.subList(0, rowCount);
-        importedStores.forEach(store -> chain.importStock(store.number, key, 100));
-        chain.runUntilConverged();
-
-        importedStores.forEach(store -> countAtTime(store, key, 10, 60_000));
-
-        assertItem(key, 30, 30 - 10L * rowCount);
-        assertThat(chain.stores).noneMatch(store -> store.sellFound(key, 1));
     }
 
     @Test

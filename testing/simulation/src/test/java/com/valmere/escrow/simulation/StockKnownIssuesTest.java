@@ -23,6 +23,7 @@ class StockKnownIssuesTest extends SalvageFixture {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void countCorrectedAfterASaleKeepsTheUnlocatedStock() {
         countItem(1, "apple", 12_000);
         sellItems(1, 1);

@@ -131,8 +131,7 @@ public record Counts(
         long cancellation = adjustments.getPendingCancellation(item, session);
         long record = Quantities.add(item.getStock(session) - laterChange, -cancellation);
         long balance = adjustments.getSettledBalance(item, session) - laterChange;
-        RecentCount corrected =
-                recentCounts.takeCorrectedCount(item, session, record, count.getQuantity(), count.getRecordedAtMs());
+        RecentCount corrected = recentCounts.takeCorrectedCount(item, session, record, count.getRecordedAtMs());
         long recordChange = Quantities.add(count.getQuantity(), -record);
         boolean isReplay = count.getReplayedSinceMs() != 0;
         CountEffects effects = new CountEffects(records.file);
@@ -254,7 +253,7 @@ public record Counts(
 
     /**
      * Returns the new stock. It counts as imported, because a feed entry for each of 65 million rows would be kept
-     * permanently. A flash sale's gain is an adjustment instead, because imported stock ends a launch irreversibly.
+     * permanently.
      */
     private long importRow(Item item, Session session, long quantity) {
         long record = item.getStock(session);
@@ -262,24 +261,18 @@ public record Counts(
         long oldUnlocated = adjustments.getSettledUnlocated(item);
         long balanceChange = getBalanceChange(change, oldUnlocated);
         boolean stocksItem = change > 0;
-        boolean isFlashSale = false;
         if (settings.isAtLeast(FormatVersion.V3)) {
             long balance = adjustments.getSettledBalance(item, session);
             balanceChange = getBalanceChange(change, oldUnlocated, record, balance);
             stocksItem = balanceChange > 0 && quantity > 0;
-            isFlashSale = stocksItem
-                    && item.isAdjusted()
-                    && item.getImported() == 0
-                    && (item.isLaunch() || recentCounts.isStockingReversible(item));
             long appliedChange = Math.max(balanceChange, -Math.max(0, balance));
             recentCounts.addCount(createCount(item, session, quantity, change, appliedChange)
                     .setRecordedAtMs(clock.getWallTimeMs())
-                    .setEndsLaunch(isFlashSale && item.isLaunch())
                     .build());
         }
         beginCount(item, session, stocksItem, 0);
         stockRecords.correctRecord(item, session, change);
-        long newStock = isFlashSale ? 0 : Math.max(0, balanceChange);
+        long newStock = Math.max(0, balanceChange);
         item.addImported(newStock);
         item.addBalance(newStock, clock.getElapsedMs());
         adjustments.applyCount(item, session, balanceChange - newStock);

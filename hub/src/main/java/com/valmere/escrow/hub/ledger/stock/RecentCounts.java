@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The shard's latest counts and import rows, oldest first, so that the correction of a mistyped one can undo it. */
 public final class RecentCounts {
     private static final long CORRECTION_WINDOW_MS = 3_600_000;
-    /** A smaller difference between two counts may be an ordinary loss. */
-    private static final long MIN_LATE_CORRECTION_RATIO = 5;
-
     private static final int CAPACITY = 65_536;
 
     private final Deque<RecentCount.Builder> counts = new ArrayDeque<>();
@@ -24,39 +21,25 @@ public final class RecentCounts {
     private final Int2ObjectOpenHashMap<Deque<RecentCount.Builder>> countsByItem = new Int2ObjectOpenHashMap<>();
 
     /**
-     * Ends the correction window of the store's previous count of the item. If a count of {@code quantity} at
-     * {@code recordedAtMs} corrects it, removes and returns its changes. Otherwise returns the default
+     * Ends the correction window of the store's previous count of the item. If a count at {@code recordedAtMs} corrects
+     * it, which requires an unchanged {@code record}, removes and returns its changes. Otherwise returns the default
      * instance.
      */
-    RecentCount takeCorrectedCount(Item item, Session session, long record, long quantity, long recordedAtMs) {
+    RecentCount takeCorrectedCount(Item item, Session session, long record, long recordedAtMs) {
         RecentCount.Builder previous = findLatestCount(item, session);
         if (previous == null) {
             return RecentCount.getDefaultInstance();
         }
         RecentCount count = previous.build();
         previous.clearRecordedAtMs();
-        // Above the previous count, the error may be in a delivery. Below 0, the store has sold other stores' units.
-        boolean isPromptRecount = 0 <= record
-                && record <= count.getStock()
-                && Math.abs(recordedAtMs - count.getRecordedAtMs()) <= CORRECTION_WINDOW_MS;
         if (count.getRecordedAtMs() == 0
                 || recordedAtMs == 0
-                || !(isPromptRecount || isRefuted(count, Quantities.add(quantity, -record)))) {
+                || count.getStock() != record
+                || Math.abs(recordedAtMs - count.getRecordedAtMs()) > CORRECTION_WINDOW_MS) {
             return RecentCount.getDefaultInstance();
         }
         previous.clearRecordChange().clearBalanceChange();
         return count;
-    }
-
-    /**
-     * Returns whether {@code count} exceeded all unlocated stock, and was a multiple of the quantity that the next count's
-     * {@code recordChange} implies. An implied quantity of 0 is a total loss.
-     */
-    private static boolean isRefuted(RecentCount count, long recordChange) {
-        long impliedStock = Quantities.add(count.getStock(), recordChange);
-        return count.getBalanceChange() > 0
-                && impliedStock > 0
-                && impliedStock <= count.getStock() / MIN_LATE_CORRECTION_RATIO;
     }
 
     /**
@@ -82,16 +65,6 @@ public final class RecentCounts {
             if (count.getBalanceChange() > 0 && count.getStock() > 0) {
                 return false;
             }
-            if (count.getEndsLaunch()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns whether corrections can still make the item a launch again. */
-    boolean isStockingReversible(Item item) {
-        for (RecentCount.Builder count : getCounts(item)) {
             if (count.getEndsLaunch()) {
                 return true;
             }

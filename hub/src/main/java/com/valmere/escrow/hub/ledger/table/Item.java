@@ -184,7 +184,7 @@ public final class Item extends Escrow {
                 || hasFlag(Flag.STOCKED_BY_STORE);
     }
 
-    public boolean isAdjusted() {
+    private boolean isAdjusted() {
         return getAdjusted() != 0 || hasFlag(Flag.ADJUSTED);
     }
 

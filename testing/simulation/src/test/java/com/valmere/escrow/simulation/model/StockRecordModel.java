@@ -115,11 +115,9 @@ final class StockRecordModel {
         long record = stockByStore.getOrDefault(store, 0L);
         long finds = cancellableFinds.getOrDefault(store, 0L);
         Long lastCount = lastCounts.get(store);
-        if (lastCount != null && record - finds <= lastCount && record >= 0) {
-            maxUpwardCorrection += Math.max(0, stock - Math.max(0, record - finds));
-            maxDownwardCorrection += Math.clamp(record - stock, 0, lastCount);
-        } else if (lastCount != null && 5 * (lastCount + stock - record) <= lastCount) {
-            maxDownwardCorrection += Math.clamp(record - stock, 0, lastCount);
+        if (lastCount != null && record - finds <= lastCount && lastCount <= record) {
+            maxUpwardCorrection += Math.max(0, stock - lastCount);
+            maxDownwardCorrection += Math.max(0, lastCount - stock);
         }
         countedFinds += finds;
         applyCount(store, stock);
