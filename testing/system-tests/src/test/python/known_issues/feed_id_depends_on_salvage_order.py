@@ -1,4 +1,5 @@
-"""A rolled-back store's till reuses a sequence for an equal basket on the next business date, and a salvage merges both sales.
+"""A rolled-back store's till reuses a sequence for an equal basket on the next business date, and a
+salvage merges both sales.
 The hubs are then restored, and the two earlier disks are salvaged, the newer one first.
 Promise: docs/hub-api.md, "After any restore, skip each `id` that you already have". Expected: the consumer has 2 sales.
 CONTROL=1 salvages the older disk first.

@@ -1,6 +1,8 @@
-"""Store 2 is cut off, and retired by force through the API, so its nodes keep running as on real hosts. Its link (RTT 600 ms)
+"""Store 2 is cut off, and retired by force through the API, so its nodes keep running as on real
+hosts. Its link (RTT 600 ms)
 then returns until one report has arrived, and fails again. The store never gets the retirement, and sells 5 units.
-Promise: docs/operations.md, "Close a store": `audit`, `store salvage` and `store resync` name a store whose last sales the
+Promise: docs/operations.md, "Close a store": `audit`, `store salvage` and `store resync` name a
+store whose last sales the
 hubs may lack, and exit 1.
 CONTROL=1 leaves out the flap. EARLY_SALE_COUNT is the number of sales between the cut and the retirement.
 May pass by chance.

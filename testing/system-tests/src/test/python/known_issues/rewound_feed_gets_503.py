@@ -1,4 +1,5 @@
-"""A store sells an item that was created after the backup, a consumer reads the feed to its end, and the hubs are restored.
+"""A store sells an item that was created after the backup, a consumer reads the feed to its end,
+and the hubs are restored.
 Expected (docs/hub-api.md): the consumer continues with the cursor of the 409.
 CONTROL=1 sells an item that the backup has.
 """
