@@ -13,6 +13,7 @@ import tempfile
 import time
 import traceback
 from dataclasses import dataclass
+from collections import Counter
 from pathlib import Path
 
 ESCROW = os.environ.get("ESCROW", "./bin/escrow")
@@ -81,6 +82,10 @@ class Response:
     @property
     def is_final(self):
         return 0 < self.status < 500 and self.status not in (408, 429)
+
+
+def get_identity(operation):
+    return operation["till"], operation["sequence"]
 
 
 class Chain:
@@ -287,6 +292,164 @@ class Chain:
     def resync_stores(self, *options, check=True):
         """Follow step 2 of 'Restore the hubs'."""
         return self.run_command("store resync", "--timeout-s", 60, *options, check=check)
+
+    def read_log(self, node_id):
+        return (self.directory / "logs" / f"{node_id}.log").read_text(errors="replace")
+
+    def record_sales(self, store, sku, sale_count, **fields):
+        """Return the receipts of sale_count sales of one unit. A refusal raises SetupError."""
+        return [require_accepted(self.post_sale(store, sku, **fields)) for _ in range(sale_count)]
+
+    def is_ready(self, node_id):
+        return self.send_request(node_id, "GET", "/readyz").is_accepted
+
+    def assert_recorded_once(self, store, receipts, allow_unmerged=False, timeout_s=60):
+        """Assert that each receipt has one ledger entry within timeout_s.
+
+        With allow_unmerged, it may instead be in GET /v1/unmerged-operations, from which an operator can recover it.
+        """
+
+        def count_entries():
+            counts = self.count_ledger_entries(store)
+            if allow_unmerged:
+                counts |= Counter(self.list_unmerged_identities(store))
+            return [counts[get_identity(receipt)] for receipt in receipts]
+
+        wait_until(lambda: all(count_entries()), timeout_s, interval_s=1)
+        entry_counts = count_entries()
+        searched_lists = "the ledger and the unmerged list" if allow_unmerged else "the ledger"
+        assert_outcome(
+            set(entry_counts) == {1},
+            f"of {len(receipts)} sales that store {store} acknowledged, {entry_counts.count(0)} are missing from "
+            f"{searched_lists}, and {sum(count > 1 for count in entry_counts)} are duplicated",
+        )
+
+    def take_vm_snapshot(self, node_ids):
+        """Copy the data directories while the nodes are paused."""
+        self.signal_nodes(node_ids, signal.SIGSTOP)
+        try:
+            time.sleep(0.05)
+            for node_id in node_ids:
+                shutil.copytree(self.get_data_directory(node_id), self.work_directory / "vm-snapshot" / node_id)
+        finally:
+            self.signal_nodes(node_ids, signal.SIGCONT)
+
+    def revert_to_vm_snapshot(self, node_ids):
+        """Emulate a block-level rollback: file contents revert, while inodes and raft-marker do not change."""
+        self.kill_nodes(node_ids)
+        for node_id in node_ids:
+            source, target = self.work_directory / "vm-snapshot" / node_id, self.get_data_directory(node_id)
+            for path in list(target.rglob("*")):
+                if path.is_file() and not (source / path.relative_to(target)).exists():
+                    path.unlink()
+            for path in source.rglob("*"):
+                if path.is_file() and path.name != "raft-marker":
+                    target_path = target / path.relative_to(source)
+                    target_path.parent.mkdir(parents=True, exist_ok=True)
+                    target_path.write_bytes(path.read_bytes())
+        self.start_nodes(node_ids)
+
+    def count_ledger_entries(self, store):
+        """Return the number of ledger entries for each (till, sequence)."""
+        return Counter(map(get_identity, self.read_hub_list(f"/v1/stores/{store}/operations")))
+
+    def list_unmerged_identities(self, store):
+        """Return each (till, sequence) on the first page of GET /v1/unmerged-operations at any node of the store."""
+        return {
+            get_identity(operation)
+            for node_id in self.list_store_nodes(store)
+            for operation in self.send_request(node_id, "GET", "/v1/unmerged-operations").body.get("operations", [])
+        }
+
+    def read_hub_list(self, path):
+        """Return the entries of all pages. The last segment of path names the list field."""
+        field = path.rpartition("/")[2].replace("-", "_")
+        entries, cursor = [], ""
+        while True:
+            page = self.read_hub(f"{path}?limit=5000{cursor}")
+            entries += page[field]
+            if page["next"] is None:
+                return entries
+            cursor = f"&after={page['next']}"
+
+    def issue_gift_card(self, store, amount):
+        return require_accepted(self.post_operation(store, "gift-cards", amount=amount))["code"]
+
+    def import_accounts(self, accounts, points, home_store):
+        rows = ((account, points, home_store) for account in accounts)
+        self.run_command("import accounts", self.write_csv("account,points,home_store", rows))
+
+
+IS_CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def create_located_item(chain, sku, stock_by_store):
+    """Create an item whose whole balance is in stock records."""
+    import_product(chain, sku)
+    import_stock(chain, sku, stock_by_store)
+
+
+def import_product(chain, sku, stock=0):
+    rows = [{"sku": sku, "name": sku, "unit": "each", "stock": stock}]
+    require_accepted(chain.send_to_hub("POST", "/v1/imports/products", {"rows": rows}))
+    wait_for_propagation(chain)
+
+
+def import_stock(chain, sku, stock_by_store):
+    rows = [{"store": store, "sku": sku, "stock": stock} for store, stock in stock_by_store.items()]
+    require_accepted(chain.send_to_hub("POST", "/v1/imports/stock", {"rows": rows}))
+    wait_for_propagation(chain)
+
+
+def wait_for_propagation(chain):
+    is_complete = wait_until(lambda: chain.read_hub("/v1/propagation")["lagging_store_count"] == 0)
+    require_precondition(is_complete, "lagging_store_count of GET /v1/propagation stays above 0")
+
+
+def post_line(chain, store, endpoint, sku, quantity, **fields):
+    """Return the receipt of an operation with one line. A refusal raises SetupError."""
+    return require_accepted(chain.post_operation(store, endpoint, lines=[{"sku": sku, "quantity": quantity}], **fields))
+
+
+def read_balance(chain, sku):
+    item = chain.read_hub(f"/v1/items/{sku}")
+    return item["on_hand"] - item["debt"]
+
+
+def read_store_item(chain, store, sku):
+    return require_accepted(chain.send_to_store(store, "GET", f"/v1/items/{sku}"))
+
+
+def reconnect_store(chain, store):
+    chain.heal_store(store)
+    chain.wait_for_mode(store, "connected")
+    wait_for_settlement(chain, store)
+
+
+def wait_for_settlement(chain, store):
+    """Wait until the store's log is merged, and the adjustments and grants that follow from it are applied."""
+    chain.wait_for_merge(store)
+    time.sleep(2)
+    wait_for_propagation(chain)
+
+
+def is_listed_for_recount(chain, store, sku):
+    return any((entry["store"], entry["sku"]) == (store, sku) for entry in chain.read_hub_list("/v1/recounts"))
+
+
+def sell_goods_in_hand(chain, store, sku, quantity, expected_found_quantity):
+    receipt = post_line(chain, store, "sales", sku, quantity, goods_in_hand=True)
+    found_quantity = sum(line["quantity"] for line in receipt["found_lines"])
+    require_precondition(
+        found_quantity == expected_found_quantity,
+        f"the sale found {found_quantity} units, expected {expected_found_quantity}",
+    )
+    return receipt
+
+
+def void_sale(chain, receipt):
+    original = {"till": receipt["till"], "sequence": receipt["sequence"]}
+    return require_accepted(chain.post_operation(receipt["store"], "voids", original=original))
 
 
 def run_scenario(scenario, store_count=1, shard_count=1):
