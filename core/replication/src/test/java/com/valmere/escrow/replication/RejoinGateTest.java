@@ -253,6 +253,41 @@ class RejoinGateTest {
         newGroup.awaitConvergence();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void newGroupStartsOnlyIfAMajorityIsFormatted(int formattedCount) throws IOException {
+        TestGroup newGroup = new TestGroup(2, RaftSettings.STORE);
+        for (Member member : newGroup.members) {
+            member.host.wipeDisk();
+            if (newGroup.members.indexOf(member) < formattedCount) {
+                RaftReplicaFactory.formatUnverifiedDisk(member.getDisk(), member.getId());
+            }
+            member.start();
+        }
+
+        assertThat(newGroup.simulator.tryRunUntil(() -> newGroup.findLeader().isPresent(), OBSERVATION_TIME_MS))
+                .isEqualTo(formattedCount == 2);
+        if (formattedCount == 2) {
+            newGroup.commitCommands(1);
+            newGroup.awaitConvergence();
+        }
+    }
+
+    @Test
+    void formattedReplacementsStartNoGroupBesideANodeWithADamagedLog() throws IOException {
+        group.commitCommands(3);
+        group.members.forEach(member -> member.host.crash());
+        damageDisk(a, Damage.FLIPPED_BIT_IN_LOG, a.getDisk().copy());
+        for (Member member : List.of(b, c)) {
+            member.host.wipeDisk();
+            RaftReplicaFactory.formatUnverifiedDisk(member.getDisk(), member.getId());
+        }
+
+        group.members.forEach(Member::start);
+
+        assertNoLeaderIsElected();
+    }
+
     @Test
     void refusesAnotherNodesDirectoryAndASecondFormat() {
         b.host.crash();

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * (any)       -> CLOSED       a peer has witnessed a log record that this disk lacks
  * OPEN        -> CLOSED       the log is empty, and a candidate has committed entries
  * CLOSED      -> CATCHING_UP  both peers are intact and have told their terms, of which the node adopts the higher
- * CLOSED      -> OPEN         the directories are formatted, and no member has ever begun a term
+ * CLOSED      -> OPEN         this directory and a peer's are formatted, none is damaged, and no member has ever begun a term
  * CLOSED      -> OPEN         both peers are refilling, so they have chosen this node's history
  * CATCHING_UP -> OPEN         the node has committed every entry that the leader had when it was asked
  * OPEN        -> REFILLING    the node's branch of a fork has lost, and is preserved
@@ -97,7 +97,7 @@ public final class RejoinGate {
         TrustRecord trust = log.isOriginal() ? diskTrust.findTrustRecord(log.getRecordNumber()) : null;
         isSource = trust != null && trust.getRole() == TrustRecord.Role.ROLE_SOURCE;
         if (trust == null) {
-            close(isLogLost ? "it has no log" : "its data directory is a copy, or was catching up");
+            close(isLogLost ? "it has no log" : "its data directory is new, is a copy, or was catching up");
         } else if (trust.getRole() == TrustRecord.Role.ROLE_REFILLING) {
             refillStartTerm = trust.hasRefillStartTerm() ? trust.getRefillStartTerm() : log.getTerm();
             startCatchUp(State.REFILLING);
@@ -231,6 +231,7 @@ public final class RejoinGate {
                 .setTerm(log.getTerm())
                 .setIsLeader(owner.isLeader())
                 .setIsSource(isSource)
+                .setIsUnformatted(!DiskTrust.isFormatted(context.disk()))
                 .setIsRefilling(state == State.REFILLING)
                 .setLastIndex(log.getLastIndex())
                 .setWitnessedNumber(log.getWitnessedNumber(peer))
@@ -318,13 +319,15 @@ public final class RejoinGate {
         long witnessedNumber = 0;
         boolean arePeersIntact = true;
         boolean isAnyLogLost = isLogLost;
+        boolean isAnyPeerFormatted = false;
         for (PeerStatus status : peerStatuses.values()) {
             highestTerm = Math.max(highestTerm, status.getTerm());
             witnessedNumber = Math.max(witnessedNumber, status.getWitnessedNumber());
             arePeersIntact &= status.getDisk() == PeerStatus.Disk.DISK_INTACT;
-            isAnyLogLost |= status.getDisk() == PeerStatus.Disk.DISK_LOST;
+            isAnyLogLost |= status.getDisk() == PeerStatus.Disk.DISK_LOST && !status.getIsUnformatted();
+            isAnyPeerFormatted |= !status.getIsUnformatted();
         }
-        if (highestTerm == 0 && !isAnyLogLost) {
+        if (highestTerm == 0 && !isAnyLogLost && isAnyPeerFormatted) {
             log.skipRecordNumbers(witnessedNumber);
             open();
         } else if (!isLogLost && peerStatuses.values().stream().allMatch(PeerStatus::getIsRefilling)) {
